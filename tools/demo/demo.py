@@ -1,6 +1,10 @@
-"""Places a call between two baresip phones, and kills a gateway and a proxy during it."""
+"""Places a call between two baresip phones, and kills a gateway and a proxy during it.
+
+A third phone, which has no agent, then calls over TLS.
+"""
 
 import contextlib
+import secrets
 import shutil
 import signal
 import sys
@@ -10,10 +14,13 @@ from pathlib import Path
 
 from harness.call_setup import Subscriber, find_busiest_gateway, run_core, run_subscriber
 from harness.cluster import Cluster
+from harness.listener_client import write_subscriber_table
 from harness.ports import PortAllocator
 from harness.takeover import count_handshakes, count_store_writes, find_serving_proxy
+from harness.tls_softphones import TlsBaresip
 
 MAX_TAKEOVER_DELAY_MS = 5000
+PASSWORD = secrets.token_hex(16)
 
 
 def measure_reinvite_ms(sender: Subscriber, receiver: Subscriber, command: str) -> float:
@@ -27,12 +34,29 @@ def measure_reinvite_ms(sender: Subscriber, receiver: Subscriber, command: str) 
     return delay_ms
 
 
+def call_over_tls(cluster: Cluster, ports: PortAllocator, callee: Subscriber) -> None:
+    directory = cluster.directory / "carol"
+    with TlsBaresip(directory, "carol", PASSWORD, ports.allocate_address(), cluster) as carol:
+        carol.wait_for_event("registered")
+        print("\ncarol's baresip has no agent: it registers at the listener over TLS, with a password")
+        carol.send_command("dial", callee.phone.uri)
+        callee.phone.wait_for_event("CALL_INCOMING")
+        callee.phone.send_command("accept")
+        carol.wait_for_event("established")
+        carol.send_command("hangup")
+        callee.phone.wait_for_event("CALL_CLOSED")
+        print("carol calls bob, he answers, and she hangs up")
+
+
 def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
     """Return whether the call survived in time, with no handshake, REGISTER or store write."""
-    print("Starting etcd, 3 stores, 3 proxies, 2 gateways, and Kamailio as the SIP core")
+    print("Starting etcd, 3 stores, 3 proxies, 2 gateways, a listener, and Kamailio as the SIP core")
     ports = resources.enter_context(contextlib.closing(PortAllocator()))
-    cluster = resources.enter_context(contextlib.closing(Cluster(directory, ports, gateways=2)))
+    overrides = {"listener.client_authentication": "core"}
+    cluster = Cluster(directory, ports, gateways=2, listeners=1, overrides=overrides)
+    resources.callback(cluster.close)
     cluster.wait_until_started()
+    write_subscriber_table(cluster, {"carol": PASSWORD})
     core = resources.enter_context(run_core(cluster))
 
     print("Registering two baresip phones, alice and bob, through their agents")
@@ -74,6 +98,7 @@ def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
     print(f"  {'takeover delay:':20}{takeover_ms:.0f} ms")
     for name, count in new_counts.items():
         print(f"  {f'new {name}:':20}{count}")
+    call_over_tls(cluster, ports, bob)
     return takeover_ms <= MAX_TAKEOVER_DELAY_MS and not any(new_counts.values())
 
 
