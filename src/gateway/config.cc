@@ -1,6 +1,7 @@
 #include "gateway/config.h"
 
 #include "service/cpu_count.h"
+#include "service/secret_file.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::gateway {
@@ -95,9 +96,28 @@ void read_core_table(const ConfigValue& table, GatewayConfig& config) {
       table["connections"].read_integer<std::size_t>(1, 256, config.core_connection_count);
   config.sip.max_core_message_size = table["max_message_size"].read_integer<std::size_t>(
       1300, kMaxMessageSize, config.sip.max_core_message_size);
-  config.sip.core_transport = table["transport"].read_enum<Transport>(
-      {{"tcp", Transport::kTcp}, {"udp", Transport::kUdp}}, config.sip.core_transport);
+  const auto transport = table["transport"].read_enum<sip::NamedTransport>(
+      {{"tcp", Transport::kTcp}, {"udp", Transport::kUdp}, {"tls", {Transport::kTcp, true}}},
+      config.sip.core_transport);
+  config.sip.core_transport = transport.base;
+  config.sip.core_uses_tls = transport.uses_tls;
   config.additional_core_ips = sip_transport::read_ip_addresses(table["additional_ips"]);
+}
+
+net::TlsFiles read_core_tls_table(const ConfigValue& table, GatewayConfig& config) {
+  net::TlsFiles files = config.node.tls;
+  if (table["certificate"].is_present() || table["key"].is_present()) {
+    files.certificate = table["certificate"].read_path();
+    files.key = table["key"].read_path();
+  }
+  config.core_name = table["name"].read_string("");
+  if (config.sip.core_uses_tls || table["authority"].is_present()) {
+    files.authority = table["authority"].read_path();
+  }
+  if (table.is_present() && !config.sip.core_uses_tls) {
+    table.reject(R"(no such table unless core.transport is "tls")");
+  }
+  return files;
 }
 
 HepConfig read_hep_table(const ConfigValue& table) {
@@ -123,6 +143,7 @@ Result<GatewayConfig> reload_gateway_config(const std::string& path,
                                             const CoreResolver& previous_resolver) {
   GatewayConfig config{.path = path};
   config.core_resolver = previous_resolver;
+  net::TlsFiles core_tls_files;
   Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kGateway);
     const auto port_count =
@@ -136,10 +157,17 @@ Result<GatewayConfig> reload_gateway_config(const std::string& path,
     read_trunk_table(root["trunk"], config);
     read_sip_table(root["sip"], config);
     read_core_table(root["core"], config);
+    core_tls_files = read_core_tls_table(root["core"]["tls"], config);
     if (root["hep"].is_present()) config.hep = read_hep_table(root["hep"]);
   });
   if (result) result = service::check_node_credentials(config.node);
+  if (result && config.sip.core_uses_tls)
+    result = service::check_secret_file_mode(core_tls_files.key);
   if (!result) return result.error();
+  if (!config.sip.core_uses_tls) return config;
+  const auto context = net::TlsContext::load(core_tls_files);
+  if (!context) return context.error();
+  config.core_tls_context = *context;
   return config;
 }
 

@@ -16,7 +16,7 @@
 //
 //   [core]
 //   address = ["192.0.2.9:5060", "core.example.net:5060"]  # or one string
-//   transport = "tcp"                    # the default, or "udp"
+//   transport = "tcp"                    # the default, or "udp" or "tls"
 //   connections = 8                      # optional; for each worker and node
 //   max_message_size = 65535             # optional
 //   additional_ips = ["192.0.2.10"]      # optional
@@ -51,6 +51,9 @@ struct HepConfig {
 struct GatewayConfig {
   std::string path;  // Of the file, from which SIGHUP reloads `hep`.
   service::NodeConfig node;
+  // Loaded if sip.core_uses_tls. The authority issues the core's certificates.
+  std::shared_ptr<net::TlsContext> core_tls_context;
+  std::string core_name;  // As in StreamTls.
   std::size_t worker_count = 1;
   Duration drain_timeout = kDefaultDrainTimeout;
   // How long a busy worker lets messages accumulate, so that they share a wake-up.

@@ -28,8 +28,8 @@ Bytes CoreProbes::make_probe(const SocketAddress& node, std::uint64_t probe_id,
                   "CSeq: 1 OPTIONS\r\n"
                   "Sigedge-Worker: {6}{8}\r\n"
                   "Content-Length: 0\r\n\r\n",
-                  to_string(node), sip::get_transport_parameter(options_.core_transport),
-                  options_.core_transport == Transport::kTcp ? "TCP" : "UDP",
+                  to_string(node), sip::get_transport_parameter(options_.get_named_transport()),
+                  sip::get_transport_name(options_.get_named_transport()),
                   options_.advertised_address, probe_id, call_id_prefix_, worker_description_,
                   sent_at ? std::to_string(sent_at->time_since_epoch().count()) : "",
                   is_preferred ? fmt::format(";preferred={:d}", *is_preferred) : "")));

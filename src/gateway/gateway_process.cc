@@ -125,6 +125,9 @@ class GatewayProcess {
     const Result<GatewayConfig> config = reload_gateway_config(config_.path, core_resolver_);
     if (!config) return config.error();
     if (Result<> result = configure_hep(*config); !result) return result;
+    if (config_.core_tls_context) {
+      if (Result<> result = config_.core_tls_context->reload(); !result) return result;
+    }
     core_resolver_ = config->core_resolver;
     post_to_workers(&WorkerRuntime::set_core_members, core_resolver_.list_members());
     return {};

@@ -39,7 +39,8 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
                .max_queued_bytes = kMaxTrunkQueueSize},
               make_trunk_callbacks()),
       transport_(loop, std::move(sip_socket), context.node.get_metrics(),
-                 make_transport_callbacks()),
+                 make_transport_callbacks(),
+                 {context.config.core_tls_context, context.config.core_name}),
       connection_count_(context.node.get_metrics().add_gauge(
           "sigedge_gateway_core_connections",
           "Open TCP connections to the nodes of core.address.")) {

@@ -147,12 +147,8 @@ void configure_client(SSL* ssl, const TlsSessionOptions& options) {
     const std::string protocols = encode_alpn_list(options);
     SIGEDGE_CHECK(SSL_set_alpn_protos(ssl, to_byte_view(protocols).data(), protocols.size()) == 0);
   }
-  if (!options.server_name.empty()) {
-    SSL_set_hostflags(ssl, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
-    SIGEDGE_CHECK(SSL_set1_host(ssl, options.server_name.c_str()) == 1);
-    if (!parse_ip_address(options.server_name)) {
-      SSL_set_tlsext_host_name(ssl, options.server_name.c_str());
-    }
+  if (!options.server_name.empty() && !parse_ip_address(options.server_name)) {
+    SSL_set_tlsext_host_name(ssl, options.server_name.c_str());
   }
 }
 
@@ -281,6 +277,10 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOption
   if (options.verification_time) {
     X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl),
                                options.verification_time->time_since_epoch() / 1s);
+  }
+  if (!options.server_name.empty()) {
+    SSL_set_hostflags(ssl, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+    SIGEDGE_CHECK(SSL_set1_host(ssl, options.server_name.c_str()) == 1);
   }
   state_->data.options = std::move(options);
   if (side == TlsSide::kServer) {

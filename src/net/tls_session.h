@@ -26,7 +26,7 @@ struct TlsSessionOptions {
   std::vector<std::string> fallback_alpns;
   // Servers only. Roles that are accepted, besides `peer_roles`, for one ALPN protocol.
   std::multimap<std::string, NodeRole, std::less<>> extra_roles_by_alpn;
-  // Clients only. If not empty, a DNS name or IP address that the server's certificate must have.
+  // If not empty, a DNS name or IP address that the peer's certificate must have.
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.
   std::optional<ClusterTime> verification_time;

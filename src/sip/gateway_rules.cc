@@ -119,7 +119,7 @@ GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing
       key_ring_(std::move(key_ring)),
       worker_index_(worker_index),
       own_location_(options_.advertised_address +
-                    std::string(get_transport_parameter(options_.core_transport))) {}
+                    std::string(get_transport_parameter(options_.get_named_transport()))) {}
 
 void GatewayRules::advance_time(MonotonicTime now) {
   invite_recipients_.advance_time(now);
@@ -315,11 +315,11 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   translate_references_for_core(request.get_editor());
   if (request.can_create_dialog()) {
     request.add_record_route(sender.conceal_request_routes(), options_.advertised_address,
-                             options_.core_transport);
+                             options_.get_named_transport());
   }
   // Gateways share the advertised address, so only the source port identifies this one.
   const bool needs_rport = options_.core_transport == Transport::kUdp;
-  request.add_via(options_.core_transport, options_.advertised_address,
+  request.add_via(options_.get_named_transport(), options_.advertised_address,
                   {needs_rport ? ";rport;" : ";", kViaTokenParameter, "=", sender.conceal_vias()});
   return {request.forward_message(options_.max_core_message_size), std::nullopt,
           std::move(next_hop)};
@@ -431,7 +431,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
   }
   if (request.can_create_dialog()) {
     request.add_record_route(recipient->token, options_.advertised_address,
-                             options_.core_transport);
+                             options_.get_named_transport());
   }
   if (find_parameter(message.top_via.parameters, "rport")) {
     request.record_source(return_path.source.address);

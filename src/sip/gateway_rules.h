@@ -17,9 +17,14 @@
 namespace sigedge::sip {
 
 struct GatewayOptions {
+  [[nodiscard]] NamedTransport get_named_transport() const {
+    return {core_transport, core_uses_tls};
+  }
+
   // HOST or HOST:PORT, as written in Via, Path and Record-Route. Must satisfy parse_host_port().
   std::string advertised_address;
   Transport core_transport = Transport::kTcp;
+  bool core_uses_tls = false;  // Requires TCP.
   // The host of the asserted URI when a certificate's identity has none.
   std::string identity_domain = "sigedge.invalid";
   // Of a message as the core receives it. A core closes the connection at its own limit.

@@ -141,13 +141,14 @@ void ProxiedMessage::record_source(const SocketAddress& source) {
 }
 
 void ProxiedMessage::add_record_route(std::string_view user, std::string_view host_port,
-                                      Transport transport) {
+                                      NamedTransport transport) {
   editor_.prepend_header(HeaderType::kRecordRoute,
                          {"<sip:", user, user.empty() ? "" : "@", host_port,
                           get_transport_parameter(transport), ";lr>"});
 }
 
-void ProxiedMessage::add_via(Transport transport, std::string_view sent_by, TextParts parameters) {
+void ProxiedMessage::add_via(NamedTransport transport, std::string_view sent_by,
+                             TextParts parameters) {
   apply_route_changes();
   fmt::basic_memory_buffer<char, 192> suffix;
   const auto extend_suffix = [&suffix](TextParts parts) {
@@ -157,10 +158,10 @@ void ProxiedMessage::add_via(Transport transport, std::string_view sent_by, Text
   extend_suffix(parameters);
   const std::size_t via_size =
       std::string_view("Via: SIP/2.0/UDP \r\n").size() + sent_by.size() + suffix.size();
-  const bool is_tcp = select_transport(transport, editor_.get_size() + via_size) == Transport::kTcp;
+  transport.base = select_transport(transport.base, editor_.get_size() + via_size);
   editor_.prepend_header(
       HeaderType::kVia,
-      {is_tcp ? "SIP/2.0/TCP " : "SIP/2.0/UDP ", sent_by, {suffix.data(), suffix.size()}});
+      {"SIP/2.0/", get_transport_name(transport), " ", sent_by, {suffix.data(), suffix.size()}});
 }
 
 std::optional<Via> ProxiedMessage::remove_top_via() {
@@ -223,8 +224,14 @@ Peer get_response_destination(const Peer& source, const Via& top_via) {
   return {{source.address.ip, sent_by.port}, Transport::kUdp};
 }
 
-std::string_view get_transport_parameter(Transport transport) {
-  return transport == Transport::kTcp ? ";transport=tcp" : "";
+std::string_view get_transport_parameter(NamedTransport transport) {
+  if (transport.uses_tls) return ";transport=tls";
+  return transport.base == Transport::kTcp ? ";transport=tcp" : "";
+}
+
+std::string_view get_transport_name(NamedTransport transport) {
+  if (transport.uses_tls) return "TLS";
+  return transport.base == Transport::kTcp ? "TCP" : "UDP";
 }
 
 Bytes answer_undelivered_request(const Message& forwarded_request, Status status,

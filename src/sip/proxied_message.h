@@ -47,6 +47,15 @@ struct Decision {
   [[nodiscard]] bool is_forwarded() const { return outcome == Outcome::kForwarded; }
 };
 
+// A transport, as headers name it.
+struct NamedTransport {
+  NamedTransport(Transport base_transport, bool has_tls = false)
+      : base(base_transport), uses_tls(has_tls) {}
+
+  Transport base;
+  bool uses_tls;  // Requires TCP.
+};
+
 // One received message in canonical form, and the edits made to it. Every result depends only on
 // the message, so a retransmission is treated identically by any process.
 class ProxiedMessage {
@@ -77,9 +86,10 @@ class ProxiedMessage {
   // Sets the top Via's received and rport parameters (RFC 3581), replacing the sender's values.
   void record_source(const SocketAddress& source);
   // Adds <sip:`user`@`host_port`;lr>. `user` may be empty.
-  void add_record_route(std::string_view user, std::string_view host_port, Transport transport);
+  void add_record_route(std::string_view user, std::string_view host_port,
+                        NamedTransport transport);
   // Call it last: the Via names TCP instead of `transport` if the message is too large for UDP.
-  void add_via(Transport transport, std::string_view sent_by, TextParts parameters = {});
+  void add_via(NamedTransport transport, std::string_view sent_by, TextParts parameters = {});
   // Returns the next Via, or nothing if it is missing or malformed.
   std::optional<Via> remove_top_via();
 
@@ -108,8 +118,10 @@ class ProxiedMessage {
 // `source`, unless a Via without rport names another UDP port of the same host.
 Peer get_response_destination(const Peer& source, const Via& top_via);
 
-// Returns ";transport=tcp", or an empty view for UDP.
-std::string_view get_transport_parameter(Transport transport);
+// Returns ";transport=tcp" or ";transport=tls", or an empty view for UDP.
+std::string_view get_transport_parameter(NamedTransport transport);
+// Returns the transport as in a Via.
+std::string_view get_transport_name(NamedTransport transport);
 
 // Answers a request that got a Via from add_via() but could not be delivered, exactly as
 // answer_message() would have. Returns no bytes for a response or an ACK.

@@ -24,6 +24,12 @@ constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
 constexpr Duration kKeepaliveTime = 4s;
 constexpr Duration kCloseTimeout = 2s;
+// In TLS 1.3, a client finishes before the server has verified it, and the server's TCP would
+// acknowledge messages that it never reads (P5). So a client waits for a further record, which is
+// usually a ticket, or else this long for an alert.
+constexpr Duration kRejectionTimeout = 500ms;
+// The header, type and tag of each record of the largest message.
+constexpr std::size_t kMaxTlsOverhead = 5 * 22;
 
 net::TcpStreamOptions make_stream_options(const ConnectOptions& options) {
   // kSendWindowSize is the limit, so that the stream never refuses the held byte.
@@ -43,14 +49,14 @@ void set_contact_timeouts(net::TcpStream& stream) {
 }  // namespace
 
 StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
-                                   net::FileDescriptor socket, StreamCallbacks callbacks)
+                                   net::FileDescriptor socket, StreamCallbacks callbacks,
+                                   const StreamTls& tls)
     : loop_(loop),
       remote_address_(remote_address),
-      callbacks_(std::move(callbacks)),
-      is_open_(true) {
+      options_{.tls = tls},
+      callbacks_(std::move(callbacks)) {
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
-  set_contact_timeouts(*stream_);
-  update_peer_window(net::read_monotonic_time());
+  start_handshake(net::TlsSide::kServer);
 }
 
 StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
@@ -89,10 +95,10 @@ Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
 }
 
 net::TcpStreamCallbacks StreamConnection::make_stream_callbacks() {
-  return {.on_connect = [this] { handle_connect(); },
+  return {.on_connect = [this] { start_handshake(net::TlsSide::kClient); },
           .on_data =
               [this](ByteView data) {
-                handle_data(data);
+                session_ ? handle_ciphertext(data) : handle_data(data);
                 return data.size();
               },
           .on_drain = [this] { write_held_byte(); },
@@ -104,11 +110,48 @@ void StreamConnection::start_connect() {
   stream_.emplace(loop_, remote_address_, make_stream_callbacks(), make_stream_options(options_));
 }
 
-void StreamConnection::handle_connect() {
+void StreamConnection::start_handshake(net::TlsSide side) {
+  set_contact_timeouts(*stream_);
+  const StreamTls& tls = options_.tls;
+  if (!tls.context) return open_connection();
+  session_.emplace(
+      *tls.context, tls_side_ = side,
+      net::TlsSessionOptions{.server_name = tls.peer_name.empty() ? to_string(remote_address_.ip)
+                                                                  : tls.peer_name});
+  flush_session();
+  handshake_timer_.start_after(timing::kHandshakeStepTimeout);
+}
+
+void StreamConnection::handle_ciphertext(ByteView ciphertext) {
+  const bool was_established = session_->is_established();
+  Bytes plaintext;
+  const Result<> result = session_->process_input(ciphertext, plaintext);
+  flush_session();
+  if (!result) {
+    service::log_warning("TLS with a SIP peer failed",
+                         {{"peer", remote_address_}, {"error", result.error()}});
+    return handle_close(result.error());
+  }
+  if (!is_open_ && session_->is_established()) {
+    if (was_established || tls_side_ == net::TlsSide::kServer || !plaintext.empty()) {
+      open_connection();
+    } else {
+      handshake_timer_.start_after(kRejectionTimeout);
+    }
+  }
+  if (!plaintext.empty()) handle_data(plaintext);
+}
+
+void StreamConnection::handle_handshake_timeout() {
+  if (session_->is_established()) return open_connection();
+  handle_close({"the TLS handshake timed out"});
+}
+
+void StreamConnection::open_connection() {
+  handshake_timer_.cancel();
   service::log_debug("SIP connection opened", {{"peer", remote_address_}});
   is_open_ = true;
   has_failed_to_connect_ = false;
-  set_contact_timeouts(*stream_);
   max_peer_window_size_ = 0;
   update_peer_window(net::read_monotonic_time());
   write_unsent_messages(net::read_monotonic_time());
@@ -147,6 +190,8 @@ void StreamConnection::handle_close(const Error& reason) {
     return std::exchange(callbacks_.on_close, {})(was_open);
   }
   stream_.reset();
+  session_.reset();
+  handshake_timer_.cancel();
   framer_ = sip::StreamFramer();
   held_byte_.reset();
   acknowledged_offset_ = 0;
@@ -185,8 +230,8 @@ bool StreamConnection::should_await_peer_window(MonotonicTime now, const Outgoin
   const Duration time_left = message.deadline - now;
   // TCP then probes a closed window, and the connection of a peer that reads nothing times out.
   if (unacknowledged_.empty() && time_left >= kMinTimeLeftForClosedWindow) return false;
-  const std::uint64_t end_offset =
-      stream_->get_written_byte_count() + (held_byte_ ? 1 : 0) + message.content.size();
+  const std::uint64_t end_offset = stream_->get_written_byte_count() + (held_byte_ ? 1 : 0) +
+                                   message.content.size() + (session_ ? kMaxTlsOverhead : 0);
   if (end_offset <= peer_window_end_offset_) return false;
   const std::size_t window_size = update_peer_window(now);
   if (end_offset <= peer_window_end_offset_) return false;
@@ -213,10 +258,23 @@ void StreamConnection::write_unsent_messages(MonotonicTime now) {
   while (!unsent_.is_empty() && try_write_message(now, unsent_.get_front())) unsent_.pop_front();
 }
 
+bool StreamConnection::write_bytes(ByteView bytes) {
+  if (!session_) return write_stream_bytes(bytes);
+  session_->write_plaintext(bytes);
+  return flush_session();
+}
+
+bool StreamConnection::flush_session() {
+  const ByteView output = session_->get_output();
+  const bool is_written = !output.empty() && write_stream_bytes(output);
+  session_->clear_output();
+  return is_written;
+}
+
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon
 // as its application has read them. The last byte of each batch is therefore held back, and sent
 // as its own segment directly after the rest (journal/0061-confirming-delivery-on-tcp.md).
-bool StreamConnection::write_bytes(ByteView bytes) {
+bool StreamConnection::write_stream_bytes(ByteView bytes) {
   write_held_byte();
   if (!stream_->write(bytes.first(bytes.size() - 1))) return false;
   held_byte_ = bytes.back();

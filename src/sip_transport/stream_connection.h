@@ -6,6 +6,7 @@
 
 #include "base/fair_queue.h"
 #include "net/tcp.h"
+#include "net/tls_session.h"
 #include "sip/stream_framer.h"
 
 namespace sigedge::sip_transport {
@@ -41,19 +42,27 @@ struct StreamCallbacks {
   std::function<void(bool was_open)> on_close;
 };
 
+// Mutual TLS 1.3. The peer's certificate must be no node's.
+struct StreamTls {
+  std::shared_ptr<const net::TlsContext> context;  // Null for plain TCP.
+  std::string peer_name;  // That its certificate must have. By default, its IP address.
+};
+
 struct ConnectOptions {
   std::optional<IpAddress> source_ip;
   bool is_persistent = false;  // Reconnects instead of closing, and keeps its unsent messages.
+  StreamTls tls;
 };
 
-// SIP over one TCP connection. It reports when the peer has acknowledged each message, and never
-// sends a message twice (I8). It gives the kernel only a small window, and the other messages wait
-// in a queue in which identities take turns and deadlines apply.
+// SIP over one TCP or TLS connection. It reports when the peer has acknowledged each message, and
+// never sends a message twice (I8). It gives the kernel only a small window, and the other messages
+// wait in a queue in which identities take turns and deadlines apply.
 class StreamConnection {
  public:
   // Serves an accepted `socket`.
   StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
-                   net::FileDescriptor socket, StreamCallbacks callbacks);
+                   net::FileDescriptor socket, StreamCallbacks callbacks,
+                   const StreamTls& tls = {});
   StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
                    const ConnectOptions& options, StreamCallbacks callbacks);
 
@@ -78,8 +87,11 @@ class StreamConnection {
 
   net::TcpStreamCallbacks make_stream_callbacks();
   void start_connect();
-  void handle_connect();
+  void start_handshake(net::TlsSide side);
+  void open_connection();
+  void handle_ciphertext(ByteView ciphertext);
   void handle_data(ByteView data);
+  void handle_handshake_timeout();
   void handle_close(const Error& reason);
 
   [[nodiscard]] bool has_unsent_messages() const { return !unsent_.is_empty(); }
@@ -90,6 +102,8 @@ class StreamConnection {
   std::size_t update_peer_window(MonotonicTime now);
   void write_unsent_messages(MonotonicTime now);
   bool write_bytes(ByteView bytes);
+  bool write_stream_bytes(ByteView bytes);
+  bool flush_session();
   void write_held_byte();
   void complete_delivery(const OutgoingMessage& message, DeliveryOutcome outcome) const;
   void confirm_acknowledged_messages(MonotonicTime now);
@@ -102,6 +116,8 @@ class StreamConnection {
   StreamCallbacks callbacks_;
 
   std::optional<net::TcpStream> stream_;
+  std::optional<net::TlsSession> session_;
+  net::TlsSide tls_side_ = net::TlsSide::kClient;
   MonotonicTime connect_started_at_;
   bool is_open_ = false;
   bool has_failed_to_connect_ = false;  // Since it was last open.
@@ -119,6 +135,7 @@ class StreamConnection {
 
   net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};
+  net::Timer handshake_timer_{loop_, [this] { handle_handshake_timeout(); }};
   net::Timer close_timer_{loop_, [this] { handle_close({"the peer did not close"}); }};
 };
 

@@ -36,9 +36,11 @@ Result<net::UdpSocket> bind_sip_socket(const SocketAddress& address, bool reuse_
 }
 
 TransportLayer::TransportLayer(net::EventLoop& loop, net::UdpSocket socket,
-                               service::MetricsRegistry& metrics, TransportCallbacks callbacks)
+                               service::MetricsRegistry& metrics, TransportCallbacks callbacks,
+                               StreamTls tls)
     : loop_(loop),
       callbacks_(std::move(callbacks)),
+      tls_(std::move(tls)),
       untrusted_source_count_(metrics.add_counter(
           "sigedge_sip_untrusted_sources_total",
           "SIP datagrams and connections that were ignored because of their source address.")),
@@ -69,7 +71,7 @@ void TransportLayer::accept_connection(net::FileDescriptor socket,
     return;
   }
   connections_.try_emplace(key, loop_, remote_address, std::move(socket),
-                           make_stream_callbacks(remote_address, Direction::kAccepted));
+                           make_stream_callbacks(remote_address, Direction::kAccepted), tls_);
   if (callbacks_.on_keepalive) callbacks_.on_keepalive({remote_address, Transport::kTcp});
 }
 
@@ -152,7 +154,8 @@ void TransportLayer::discard_datagrams() {
 void TransportLayer::send_message(const sip::Peer& destination, OutgoingMessage message,
                                   std::size_t connection_hash) {
   DeliveryOutcome outcome = DeliveryOutcome::kQueueFull;
-  if (sip::select_transport(destination.transport, message.content.size()) == Transport::kUdp) {
+  if (!tls_.context &&
+      sip::select_transport(destination.transport, message.content.size()) == Transport::kUdp) {
     outcome = get_datagram_outcome(socket_.send_datagram(destination.address, message.content));
   } else if (StreamConnection* connection =
                  select_connection(destination.address, connection_hash)) {
@@ -188,10 +191,12 @@ void TransportLayer::handle_datagram(const sip::Peer& source, ByteView datagram)
 }
 
 bool TransportLayer::admit_source(const sip::Peer& source) {
-  if (callbacks_.is_trusted_source(source)) return true;
+  const bool is_cleartext = tls_.context && source.transport == Transport::kUdp;
+  if (!is_cleartext && callbacks_.is_trusted_source(source)) return true;
   untrusted_source_count_.increment();
   service::log_warning("ignored SIP from a source that the configuration does not list",
-                       {{"source", source.address}});
+                       {{"source", source.address},
+                        {"transport", source.transport == Transport::kUdp ? "udp" : "tcp"}});
   return false;
 }
 
@@ -215,7 +220,7 @@ StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remot
 }
 
 ConnectOptions TransportLayer::make_connect_options(bool is_persistent) const {
-  ConnectOptions options{.is_persistent = is_persistent};
+  ConnectOptions options{.is_persistent = is_persistent, .tls = tls_};
   if (const IpAddress& ip = socket_.get_local_address().ip; !ip.is_wildcard()) {
     options.source_ip = ip;
   }

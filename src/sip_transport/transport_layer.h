@@ -32,8 +32,9 @@ struct TransportCallbacks {
 // their keepalives.
 class TransportLayer {
  public:
+  // With `tls`, every connection uses it, and no datagram is sent or accepted.
   TransportLayer(net::EventLoop& loop, net::UdpSocket socket, service::MetricsRegistry& metrics,
-                 TransportCallbacks callbacks);
+                 TransportCallbacks callbacks, StreamTls tls = {});
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
   // Keeps `count` connections to `remote_address` open, until release_connections().
@@ -85,6 +86,7 @@ class TransportLayer {
 
   net::EventLoop& loop_;
   TransportCallbacks callbacks_;
+  StreamTls tls_;
   service::Counter& untrusted_source_count_;
   service::Counter& refused_connection_count_;
   std::array<service::Counter*, 4> delivery_counts_{};  // Indexed by DeliveryOutcome.

@@ -93,10 +93,22 @@ class CoreNode(KamailioProcess):
 class Kamailio(KamailioProcess):
     """Runs Debian's routing configuration. It logs each request, and has no control socket."""
 
-    def __init__(self, directory: Path, address: Address) -> None:
+    def __init__(
+        self, directory: Path, address: Address, tls_settings: Mapping[str, object] | None = None
+    ) -> None:
+        """With `tls_settings`, which are those of tls.cfg, its TCP port takes TLS."""
         directory.mkdir(parents=True, exist_ok=True)
+        stream_config = f"listen=tcp:{address}\n"
+        if tls_settings:
+            section = "".join(f"{key} = {value}\n" for key, value in tls_settings.items())
+            tls_path = directory / "tls.cfg"
+            tls_path.write_text(f"[server:default]\n{section}[client:default]\n{section}")
+            stream_config = (
+                f'enable_tls=yes\nlisten=tls:{address}\nloadmodule "tls.so"\n'
+                f'modparam("tls", "config", "{tls_path}")\n'
+            )
         (directory / "kamailio-local.cfg").write_text(
-            f'listen=udp:{address}\nlisten=tcp:{address}\nalias="{DOMAIN}"\n'
+            f'listen=udp:{address}\n{stream_config}alias="{DOMAIN}"\n'
             "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\ntcp_script_mode=1\n"
             # The default UDP receive buffer overflows when the worker waits for CPU time.
             f"maxbuffer={4 << 20}\n"

@@ -1,0 +1,124 @@
+"""Mutual TLS between a gateway and its core."""
+
+import contextlib
+import socket
+import ssl
+from pathlib import Path
+
+import pytest
+
+from harness.call_setup import run_subscriber
+from harness.kamailio import Kamailio
+from harness.processes import run_command
+from harness.sip_message import SipMessage
+from harness.sip_socket import Peer, SipSocket
+
+CORE_NAME = "core.sigedge.test"
+REJECTION_LOGS = {
+    "other-name": "hostname mismatch",
+    "other-issuer": "not issued by a trusted authority",
+    None: "peer did not return a certificate",
+}
+
+
+def issue_certificate(directory: Path, name: str, issuer: str | None, dns_name: str) -> None:
+    issuer_flags = [
+        "-CA", directory / f"{issuer}.crt", "-CAkey", directory / f"{issuer}.key",
+        "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName=DNS:{dns_name}",
+    ]
+    run_command(
+        "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
+        "-subj", f"/CN={name}", "-out", directory / f"{name}.crt",
+        "-keyout", directory / f"{name}.key", *(issuer_flags if issuer else []),
+    )
+
+
+@pytest.fixture(scope="module")
+def certificates(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("certificates")
+    for name, issuer, dns_name in [
+        ("ca", None, ""), ("other-ca", None, ""), ("core", "ca", CORE_NAME),
+        ("other-name", "ca", "other.sigedge.test"), ("other-issuer", "other-ca", CORE_NAME),
+    ]:
+        issue_certificate(directory, name, issuer, dns_name)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, certificates):
+    return start_module_cluster(proxies=1, gateways=1, overrides={
+        "gateway.core.transport": "tls",
+        "gateway.core.tls.authority": str(certificates / "ca.crt"),
+        "gateway.core.tls.name": CORE_NAME,
+    })
+
+
+def make_context(cluster, certificates, protocol, name):
+    context = ssl.SSLContext(protocol)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(cluster.credential_directory / "node-ca.crt")
+    if name:
+        context.load_cert_chain(certificates / f"{name}.crt", certificates / f"{name}.key")
+    return context
+
+
+def test_phones_call_through_kamailio(cluster, certificates, ports):
+    settings = {
+        "certificate": certificates / "core.crt", "private_key": certificates / "core.key",
+        "ca_list": cluster.credential_directory / "node-ca.crt", "method": "TLSv1.2+",
+        "verify_certificate": "yes", "require_certificate": "yes",
+    }
+    with contextlib.ExitStack() as resources:
+        core = Kamailio(cluster.directory / "kamailio-tls", cluster.core_address, settings)
+        resources.enter_context(core).wait_until_ready()
+        alice, bob = (
+            resources.enter_context(run_subscriber(cluster, ports, user)) for user in ("alice", "bob")
+        )
+        for caller, callee, first, second in [(alice, bob, alice, bob), (bob, alice, alice, bob)]:
+            caller.start_call(callee)
+            callee.answer_call(caller)
+            first.end_call(second)
+
+
+@pytest.mark.parametrize("name", ["core", "other-name", "other-issuer"])
+def test_gateway_verifies_server(cluster, certificates, name):
+    context = make_context(cluster, certificates, ssl.PROTOCOL_TLS_SERVER, name)
+    with socket.create_server(cluster.core_address) as server:
+        server.settimeout(30)
+        with server.accept()[0] as connection:
+            connection.settimeout(30)
+            if name != "core":
+                with pytest.raises((ssl.SSLError, ConnectionError)):
+                    context.wrap_socket(connection, server_side=True)
+                cluster.gateways[0].wait_for_log(REJECTION_LOGS[name])
+                return
+            with context.wrap_socket(connection, server_side=True) as stream:
+                probe = SipMessage(stream.recv(4096))
+                assert probe.get_value("Via").startswith("SIP/2.0/TLS ")
+
+
+@pytest.mark.parametrize("name", ["core", "other-name", "other-issuer", None])
+def test_gateway_verifies_client(cluster, certificates, ports, name):
+    context = make_context(cluster, certificates, ssl.PROTOCOL_TLS_CLIENT, name)
+    address = cluster.gateways[0].address
+    with (
+        SipSocket(ports.allocate_address(), Peer(address, "tls")) as sender,
+        context.wrap_socket(socket.create_connection(address, 30)) as stream,
+    ):
+        if name == "core":
+            stream.sendall(sender.make_request("OPTIONS", f"sip:{address}").data)
+            assert SipMessage(stream.recv(4096)).status_code == 200
+        else:
+            with contextlib.suppress(ssl.SSLError, ConnectionError):
+                assert stream.recv(4096) == b""
+            cluster.gateways[0].wait_for_log(REJECTION_LOGS[name])
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+def test_cleartext_is_refused(cluster, ports, transport):
+    address = cluster.gateways[0].address
+    with SipSocket(ports.allocate_address(), Peer(address, transport)) as sender:
+        sender.send_message(sender.make_request("OPTIONS", f"sip:{address}"))
+        with pytest.raises(TimeoutError):
+            sender.receive_message(timeout_s=0.5)
