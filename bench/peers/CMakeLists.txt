@@ -1,5 +1,5 @@
 add_executable(edge_load edge_load.cc)
-target_link_libraries(edge_load PRIVATE sigedge_service)
+target_link_libraries(edge_load PRIVATE sigedge_service sigedge_sip)
 
 add_executable(udp_echo udp_echo.cc)
 target_link_libraries(udp_echo PRIVATE sigedge_net)

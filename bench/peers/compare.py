@@ -1,4 +1,4 @@
-"""Compares the phones per core of sigedge, Kamailio, HAProxy and a bare UDP echo.
+"""Compares the phones per core of sigedge's flows and listener, Kamailio, HAProxy and a UDP echo.
 
 Each line has a load in phones per proxy, the user and kernel CPU time of the whole edge per proxy,
 and the delay that it adds to messages. A system's series ends at the first load that it fails.
@@ -9,11 +9,11 @@ import sys
 import tempfile
 from pathlib import Path
 
-from peer_servers import COMMANDS, measure_peer
+from peer_servers import COMMANDS, measure_listener, measure_peer
 from sigedge_cluster import measure_sigedge
-from workloads import KEEPALIVE_INTERVAL_S, PRODUCTION_PHONE_COUNT, Settings
+from workloads import HANDSHAKES_PER_S, KEEPALIVE_INTERVAL_S, PRODUCTION_PHONE_COUNT, Settings
 
-SYSTEMS = [*COMMANDS, "sigedge"]
+SYSTEMS = [*COMMANDS, "listener", "sigedge"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -30,7 +30,10 @@ def parse_arguments() -> argparse.Namespace:
                         help="scale sigedge too: this many phones per proxy carry the traffic")
     parser.add_argument("--duration-s", type=float, default=KEEPALIVE_INTERVAL_S,
                         help="of each load")
-    parser.add_argument("--handshakes", action="store_true", help="also measure handshakes")
+    parser.add_argument("--handshakes", action="store_true",
+                        help="also measure handshakes, and reconnections with a ticket")
+    parser.add_argument("--reconnections-per-s", type=float, default=HANDSHAKES_PER_S,
+                        help="the rate of the handshakes of TLS phones")
     parser.add_argument("--set", dest="overrides", action="append", default=[],
                         metavar="TARGET.KEY=VALUE", help="change a setting of sigedge's nodes")
     return parser.parse_args()
@@ -40,12 +43,14 @@ def main() -> int:
     arguments = parse_arguments()
     settings = Settings(arguments.phones, arguments.workers, arguments.connections,
                         arguments.max_flows, arguments.duration_s, arguments.handshakes,
-                        arguments.overrides)
+                        arguments.reconnections_per_s, arguments.overrides)
     exit_status = 0
     for name in arguments.systems:
         with tempfile.TemporaryDirectory() as directory:
             if name == "sigedge":
                 results = measure_sigedge(settings, Path(directory))
+            elif name == "listener":
+                results = measure_listener(settings, Path(directory))
             else:
                 results = measure_peer(name, settings, Path(directory))
             try:

@@ -1,8 +1,9 @@
 // Plays the phones and the SIP core around a TLS edge, or the clients of udp_echo.
 //
-// It prints "ready" once every phone is connected. It then runs one phase for each input line
-// "DURATION_S KEEPALIVES_PER_S MESSAGES_PER_S HANDSHAKES_PER_S", and answers with the line
-// "STARTED_COUNT COMPLETED_COUNT MESSAGE_P99_MS". Operations start at Poisson times.
+// It prints "ready" once every phone has registered. It then runs one phase for each input line
+// "DURATION_S KEEPALIVES_PER_S MESSAGES_PER_S HANDSHAKES_PER_S OFFERS_TICKETS", and answers with
+// the line "STARTED_COUNT COMPLETED_COUNT MESSAGE_P99_MS RESUMED_COUNT". Operations start at
+// Poisson times. Messages come in pairs of MESSAGE and 200, and a handshake includes a REGISTER.
 #include <algorithm>
 #include <atomic>
 #include <charconv>
@@ -13,10 +14,11 @@
 #include <random>
 
 #include "net/loop_thread.h"
-#include "net/tcp.h"
-#include "net/tls_session.h"
 #include "net/udp.h"
 #include "service/node_config.h"
+#include "sip/response.h"
+#include "sip/stream_framer.h"
+#include "tls_phone.h"
 
 namespace sigedge {
 namespace {
@@ -24,10 +26,10 @@ namespace {
 // RFC 5626 section 4.4.1.
 constexpr std::string_view kPing = "\r\n\r\n";
 constexpr std::string_view kPong = "\r\n";
-// A message ends with its scheduled send time and this byte. The byte occurs nowhere else, so
-// receivers need no SIP parser.
-constexpr char kMessageTerminator = '$';
+// A message's body ends with its scheduled send time.
 constexpr std::size_t kTimeDigitCount = 20;
+// Fewer than the ephemeral ports, whose search slows down long before they run out.
+constexpr std::size_t kConnectionsPerSourceIp = 1000;
 constexpr std::size_t kKeepaliveDatagramSize = 64;
 
 // These equal the timer resolution and the default traffic of sigedge-load.
@@ -41,11 +43,13 @@ struct Phase {
   double keepalives_per_s = 0;
   double messages_per_s = 0;  // Half in each direction.
   double handshakes_per_s = 0;
+  bool offers_tickets = false;
 };
 
 struct Config {
   SocketAddress edge_address;
   SocketAddress core_address;
+  SocketAddress downlink_address;  // For the core's datagrams.
   std::shared_ptr<net::TlsContext> tls_context;  // Null for udp_echo, which takes only keepalives.
   std::size_t connection_count = 0;
   std::size_t thread_count = 0;
@@ -54,6 +58,8 @@ struct Config {
 struct Counters {
   std::atomic<std::size_t> started_count;
   std::atomic<std::size_t> completed_count;
+  std::atomic<std::size_t> resumed_count;
+  std::atomic<std::size_t> phone_count;
 };
 
 [[noreturn]] void exit_with_error(const Error& error) {
@@ -67,103 +73,64 @@ T get_value_or_exit(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
 
-std::string make_sip_message(const SocketAddress& destination, std::size_t size,
-                             MonotonicTime send_time) {
-  const std::string headers = fmt::format(
-      "MESSAGE sip:callee@{};transport=tls SIP/2.0\r\n"
-      "Via: SIP/2.0/TLS 127.0.0.1;branch=z9hG4bK1;rport\r\n"
+// `id` is unique. The result lacks Content-Length.
+std::string make_request_head(std::string_view method, std::string_view target,
+                              std::string_view sent_by, std::string_view id) {
+  return fmt::format(
+      "{0} {1} SIP/2.0\r\n"
+      "Via: SIP/2.0/{2};branch=z9hG4bK{3};rport\r\n"
       "Max-Forwards: 70\r\n"
-      "From: <sip:caller@sigedge.test>;tag=1\r\n"
-      "To: <sip:callee@sigedge.test>\r\n"
-      "Call-ID: 1\r\n"
-      "CSeq: 1 MESSAGE\r\n"
-      "Content-Length: ",
-      to_string(destination));
-  const std::size_t body_size = size - headers.size() - std::strlen("9999\r\n\r\n");
-  return fmt::format("{}{:4}\r\n\r\n{:0{}}{}", headers, body_size,
-                     (send_time - MonotonicTime{}).count(), body_size - 1, kMessageTerminator);
+      "From: <sip:phone@sigedge.test>;tag=1\r\n"
+      "To: <sip:phone@sigedge.test>\r\n"
+      "Call-ID: {3}\r\n"
+      "CSeq: 1 {0}\r\n",
+      method, target, sent_by, id);
 }
 
-// Records the operations that complete on one thread.
-struct Recorder {
-  Counters& counters;
-  std::vector<Duration> message_delays;
+// Completes `head` with a body that gives the message `size` bytes, if it can.
+Bytes add_timed_body(std::string_view head, std::size_t size, MonotonicTime send_time) {
+  const std::size_t overhead = head.size() + std::strlen("Content-Length: 9999\r\n\r\n");
+  const std::size_t body_size = std::max(size, overhead + kTimeDigitCount) - overhead;
+  return copy_bytes(to_byte_view(fmt::format("{}Content-Length: {:4}\r\n\r\n{:0{}}", head,
+                                             body_size, (send_time - MonotonicTime{}).count(),
+                                             body_size)));
+}
 
-  void record_message(std::string_view message) {
-    const std::string_view digits = message.substr(message.size() - 1 - kTimeDigitCount);
-    Duration::rep send_time = 0;
-    if (std::from_chars(digits.begin(), digits.end(), send_time).ptr != &digits.back()) {
-      exit_with_error(make_error("a message ends with '{}', expected its send time", digits));
-    }
-    message_delays.push_back(net::read_monotonic_time() - MonotonicTime{} - Duration(send_time));
-    ++counters.completed_count;
+Duration measure_delay(const sip::Message& message) {
+  const std::string_view digits =
+      message.body.substr(message.body.size() - std::min(message.body.size(), kTimeDigitCount));
+  Duration::rep send_time = 0;
+  if (std::from_chars(digits.begin(), digits.end(), send_time).ec != std::errc()) {
+    exit_with_error(make_error("a message has no send time: {}", message.text.substr(0, 80)));
   }
+  return net::read_monotonic_time() - MonotonicTime{} - Duration(send_time);
+}
 
-  // Returns the size of the complete keepalives and messages at the start of `data`.
-  std::size_t consume_stream(ByteView data, std::string_view keepalive, const auto& on_keepalive) {
-    for (std::string_view text = to_string_view(data);;) {
-      if (text.starts_with(keepalive)) {
-        on_keepalive();
-        text.remove_prefix(keepalive.size());
-      } else if (const std::size_t offset = text.find(kMessageTerminator); offset < text.size()) {
-        record_message(text.substr(0, offset + 1));
-        text.remove_prefix(offset + 1);
-      } else {
-        return data.size() - text.size();
-      }
-    }
-  }
+using SendFunction = std::function<void(ByteView)>;
+
+struct Phone {
+  std::optional<TlsPhone> connection;
+  sip::StreamFramer framer;
+  std::string route_header;  // From the Path of its registration, if any.
 };
 
-// Its handshake completes with a first pong, which shows that the edge accepted the certificate.
-class TlsPhone {
- public:
-  TlsPhone(net::EventLoop& loop, const Config& config, Recorder& recorder, net::Task on_connect)
-      : recorder_(recorder),
-        on_connect_(std::move(on_connect)),
-        session_(*config.tls_context, net::TlsSide::kClient, {{net::NodeRole::kProxy}}),
-        stream_(loop, config.edge_address,
-                {.on_data = [this](ByteView data) { return handle_ciphertext(data); },
-                 .on_close = exit_with_error}) {
-    send_text("");
-  }
-
-  [[nodiscard]] SocketAddress get_address() const { return stream_.get_local_address(); }
-
-  void send_text(std::string_view text) {
-    session_.write_plaintext(to_byte_view(text));
-    stream_.write(session_.get_output());
-    session_.clear_output();
-  }
-
- private:
-  std::size_t handle_ciphertext(ByteView ciphertext) {
-    const bool was_established = session_.is_established();
-    get_value_or_exit(session_.process_input(ciphertext, plaintext_));
-    if (!was_established) send_text(session_.is_established() ? kPing : "");
-    const std::size_t consumed_size = recorder_.consume_stream(plaintext_, kPong, [this] {
-      ++recorder_.counters.completed_count;
-      if (on_connect_) std::exchange(on_connect_, {})();
-    });
-    plaintext_.erase(plaintext_.begin(), plaintext_.begin() + consumed_size);
-    return ciphertext.size();
-  }
-
-  Recorder& recorder_;
-  net::Task on_connect_;
-  net::TlsSession session_;
-  net::TcpStream stream_;
-  Bytes plaintext_;
+struct CoreStream {
+  std::optional<net::TcpStream> stream;
+  sip::StreamFramer framer;
 };
 
 // One thread's share of the phones and of the core.
 class LoadWorker {
  public:
-  LoadWorker(const Config& config, Counters& counters) : config_(config), recorder_{counters, {}} {
+  LoadWorker(const Config& config, Counters& counters) : config_(config), counters_(counters) {
     thread_.run_and_wait([this] {
       if (!config_.tls_context) return open_echo_clients();
       open_udp_socket(config_.core_address, {.reuse_port = true, .receive_buffer_size = 8 << 20},
-                      [this](ByteView data) { recorder_.record_message(to_string_view(data)); });
+                      [this](const net::ReceivedDatagram& datagram) {
+                        handle_message(to_string_view(datagram.payload), [&](ByteView response) {
+                          udp_sockets_.front().send_datagram(datagram.source, response);
+                        });
+                      });
       core_listener_ = get_value_or_exit(net::TcpListener::listen(
           loop_, config_.core_address,
           [this](net::FileDescriptor socket, auto) { accept_core_connection(std::move(socket)); },
@@ -190,57 +157,140 @@ class LoadWorker {
 
   void move_message_delays(std::vector<Duration>& output) {
     thread_.run_and_wait([&] {
-      std::ranges::copy(recorder_.message_delays, std::back_inserter(output));
-      recorder_.message_delays.clear();
+      std::ranges::copy(message_delays_, std::back_inserter(output));
+      message_delays_.clear();
     });
   }
 
  private:
   void connect_next_phone() {
-    if (phones_.size() == phone_count_) return;
-    phones_.emplace_back(loop_, config_, recorder_, [this] { connect_next_phone(); });
+    if (phones_.size() < phone_count_) connect_phone(nullptr);
   }
+
+  void connect_phone(SSL_SESSION* ticket) {
+    const std::size_t number = counters_.phone_count++;
+    const std::size_t source_index = number / kConnectionsPerSourceIp;
+    Phone& phone = phones_.emplace_back();
+    const auto send_register = [this, &phone, number] {
+      const std::string address = to_string(phone.connection->get_address());
+      counters_.resumed_count += phone.connection->is_resumed() ? 1 : 0;
+      phone.connection->send_bytes(to_byte_view(fmt::format(
+          "{}Contact: <sip:phone@{};transport=tls>;+sip.instance=\"<urn:x:{}>\";reg-id=1\r\n"
+          "Content-Length: 0\r\n\r\n",
+          make_request_head("REGISTER", "sip:sigedge.test", "TLS " + address, generate_id()),
+          address, number)));
+    };
+    phone.connection.emplace(
+        loop_, *config_.tls_context, config_.edge_address,
+        IpAddress::from_ipv4({127, 2, static_cast<std::uint8_t>(source_index >> 7),
+                              static_cast<std::uint8_t>(1 + source_index % 128)}),
+        ticket,
+        TlsPhone::Callbacks{send_register,
+                            [this, &phone](std::string_view text) { handle_downlink(phone, text); },
+                            exit_with_error});
+  }
+
+  // The framer would skip a pong, so it gets the text in pieces that end with a message.
+  void handle_downlink(Phone& phone, std::string_view text) {
+    while (!text.empty()) {
+      if (phone.framer.get_unread_size() == 0 && text.starts_with(kPong)) {
+        ++counters_.completed_count;
+        text.remove_prefix(kPong.size());
+        continue;
+      }
+      const std::string_view piece =
+          text.substr(0, text.starts_with(kPong) ? kPong.size() : text.find(kPong));
+      phone.framer.append_bytes(piece);
+      text.remove_prefix(piece.size());
+      if (const auto frame = phone.framer.read_frame()) {
+        handle_message(
+            frame->text, [&](ByteView response) { phone.connection->send_bytes(response); },
+            &phone);
+      }
+    }
+    phone.framer.release_empty_buffer();
+  }
+
+  // `phone` is null at the core.
+  void handle_message(std::string_view text, const SendFunction& send_response,
+                      Phone* phone = nullptr) {
+    const sip::Message message = sip::parse_message(text);
+    const sip::Header* const path = message.find_header(sip::HeaderType::kPath);
+    if (!message.is_valid() || (!message.is_request() && message.status_code != 200)) {
+      exit_with_error(make_error("unexpected message: {}", text.substr(0, 400)));
+    }
+    if (message.cseq_method == "MESSAGE") {
+      message_delays_.push_back(measure_delay(message));
+      ++counters_.completed_count;
+      if (!message.is_request()) return;
+      const Bytes response = sip::make_response(message, {200, "OK"}, "2");
+      const std::string_view head = to_string_view(response);
+      send_response(add_timed_body(head.substr(0, head.rfind("Content-Length")), select_size(),
+                                   net::read_monotonic_time()));
+    } else if (message.is_request()) {
+      send_response(sip::make_response(message, {200, "OK"}, "2", path != nullptr ? path->line : ""));
+    } else {
+      if (path != nullptr) phone->route_header = fmt::format("Route: {}\r\n", path->value);
+      ++counters_.completed_count;
+      connect_next_phone();
+    }
+  }
+
+  std::string generate_id() { return fmt::format("{:x}{:08x}", random_(), random_()); }
+  std::size_t select_size() { return kMessageSizes[size_distribution_(random_)]; }
 
   void open_echo_clients() {
     while (udp_sockets_.size() < phone_count_) {
       open_udp_socket({config_.edge_address.ip, 0}, {},
-                      [this](ByteView) { ++recorder_.counters.completed_count; });
+                      [this](const auto& /*datagram*/) { ++counters_.completed_count; });
     }
-    recorder_.counters.completed_count += phone_count_;
+    counters_.completed_count += phone_count_;
   }
 
   void open_udp_socket(const SocketAddress& address, const net::SocketOptions& options,
-                       const std::function<void(ByteView)>& on_datagram) {
+                       const std::function<void(const net::ReceivedDatagram&)>& on_datagram) {
     const net::UdpSocket& socket =
         udp_sockets_.emplace_back(get_value_or_exit(net::UdpSocket::bind(address, options)));
     udp_watchers_.emplace_back(loop_, socket.get_descriptor(), net::IoEvents{.readable = true},
                                [this, &socket, on_datagram](net::IoEvents) {
                                  for (const auto& datagram : udp_receiver_.receive_batch(socket)) {
-                                   on_datagram(datagram.payload);
+                                   on_datagram(datagram);
                                  }
                                });
   }
 
   // HAProxy opens one of these for each phone, and relays its pings too.
   void accept_core_connection(net::FileDescriptor socket) {
-    std::optional<net::TcpStream>& stream = core_streams_.emplace_back();
-    const auto handle_data = [this, &stream](ByteView data) {
-      return recorder_.consume_stream(data, kPing, [&] { stream->write(to_byte_view(kPong)); });
+    CoreStream& core = core_streams_.emplace_back();
+    const auto handle_data = [this, &core](ByteView data) {
+      const SendFunction send_bytes = [&](ByteView bytes) { core.stream->write(bytes); };
+      core.framer.append_bytes(to_string_view(data));
+      while (const auto frame = core.framer.read_frame()) {
+        if (frame->type == sip::FrameType::kPing) {
+          send_bytes(to_byte_view(kPong));
+        } else {
+          handle_message(frame->text, send_bytes);
+        }
+      }
+      return data.size();
     };
-    stream.emplace(loop_, std::move(socket), net::TcpStreamCallbacks{.on_data = handle_data});
+    core.stream.emplace(loop_, std::move(socket), net::TcpStreamCallbacks{.on_data = handle_data});
   }
 
   void start_due_operations() {
+    const double transactions_per_s = phase_.messages_per_s / 2;
     const double rate_per_s =
-        phase_.keepalives_per_s + phase_.messages_per_s + phase_.handshakes_per_s;
+        phase_.keepalives_per_s + transactions_per_s + phase_.handshakes_per_s;
     std::exponential_distribution<> interval_s(rate_per_s / config_.thread_count);
     for (const MonotonicTime now = net::read_monotonic_time(); next_send_time_ <= now;) {
-      ++recorder_.counters.started_count;
+      ++counters_.started_count;
       const double selector = std::uniform_real_distribution<>(0, rate_per_s)(random_);
       if (selector < phase_.handshakes_per_s) {
-        phones_.emplace_back(loop_, config_, recorder_, net::Task{});
-      } else if (selector < phase_.handshakes_per_s + phase_.messages_per_s) {
-        send_message();
+        connect_phone(phase_.offers_tickets
+ ? phones_[random_() % phone_count_].connection->get_ticket() : nullptr);
+      } else if (selector < phase_.handshakes_per_s + transactions_per_s) {
+        ++counters_.started_count;  // Its response.
+        send_request();
       } else {
         send_keepalive();
       }
@@ -250,37 +300,47 @@ class LoadWorker {
 
   void send_keepalive() {
     keepalive_phone_index_ = (keepalive_phone_index_ + 1) % phone_count_;
-    if (config_.tls_context) return phones_[keepalive_phone_index_].send_text(kPing);
+    if (config_.tls_context) return phones_[keepalive_phone_index_].connection->send_bytes(to_byte_view(kPing));
     const ByteArray<kKeepaliveDatagramSize> payload{};
     udp_sockets_[keepalive_phone_index_].send_datagram(config_.edge_address, payload);
   }
 
-  void send_message() {
+  void send_request() {
     const std::size_t phone_index = phone_distribution_(random_);
-    const std::string message =
-        make_sip_message(phones_[phone_index].get_address(),
-                         kMessageSizes[size_distribution_(random_)], next_send_time_);
+    Phone& phone = phones_[phone_index];
+    const std::string address = to_string(phone.connection->get_address());
+    const auto make_request = [&](const std::string& sent_by, std::string_view route_header) {
+      return add_timed_body(make_request_head("MESSAGE",
+                                              fmt::format("sip:phone@{};transport=tls", address),
+                                              sent_by, generate_id()) +
+                                std::string(route_header),
+                            select_size(), next_send_time_);
+    };
     if (const bool is_uplink = std::bernoulli_distribution()(random_); is_uplink) {
-      phones_[phone_index].send_text(message);
+      phone.connection->send_bytes(make_request("TLS " + address, ""));
     } else if (core_streams_.empty()) {
-      udp_sockets_.front().send_datagram(config_.edge_address, to_byte_view(message));
+      udp_sockets_.front().send_datagram(
+          config_.downlink_address,
+          make_request("UDP " + to_string(config_.core_address), phone.route_header));
     } else {
-      core_streams_[phone_index % core_streams_.size()]->write(to_byte_view(message));
+      core_streams_[phone_index % core_streams_.size()].stream->write(
+          make_request("TCP " + to_string(config_.core_address), phone.route_header));
     }
   }
 
   const Config& config_;
   const std::size_t phone_count_ = config_.connection_count / config_.thread_count;
-  Recorder recorder_;
+  Counters& counters_;
+  std::vector<Duration> message_delays_;
   net::LoopThread thread_{"edge-load"};
   net::EventLoop& loop_ = thread_.get_loop();
 
-  std::deque<TlsPhone> phones_;  // Those after the first `phone_count_` only handshake.
+  std::deque<Phone> phones_;  // Those after the first `phone_count_` only handshake.
   std::unique_ptr<net::TcpListener> core_listener_;
-  std::deque<std::optional<net::TcpStream>> core_streams_;
+  std::deque<CoreStream> core_streams_;
   std::deque<net::UdpSocket> udp_sockets_;  // The core's, or one for each client of udp_echo.
   std::deque<net::DescriptorWatcher> udp_watchers_;
-  net::UdpReceiver udp_receiver_{4096};
+  net::UdpReceiver udp_receiver_{8192};
 
   Phase phase_;
   std::size_t keepalive_phone_index_ = 0;
@@ -300,14 +360,19 @@ Config load_config(const std::string& path) {
   get_value_or_exit(service::read_config_file(path, [&](const service::ConfigValue& root) {
     config.edge_address = root["edge_address"].read_address();
     config.core_address = root["core_address"].read_address();
+    config.downlink_address = root["downlink_address"].read_address(config.edge_address);
     if (root["tls"].is_present()) tls_files = service::read_tls_files(root["tls"]);
     config.thread_count = root["threads"].read_integer<std::size_t>(1, 64);
-    config.connection_count = root["connections"].read_integer<std::size_t>(64, 25'000);
+    config.connection_count = root["connections"].read_integer<std::size_t>(64, 1'000'000);
     if (config.connection_count % config.thread_count != 0) {
       root["connections"].reject(fmt::format("a multiple of threads ({})", config.thread_count));
     }
   }));
-  if (tls_files) config.tls_context = get_value_or_exit(net::TlsContext::load(*tls_files));
+  if (!tls_files) return config;
+  config.tls_context = get_value_or_exit(net::TlsContext::load(*tls_files));
+  SSL_CTX_set_cert_verify_callback(
+      net::TlsSession::get_native_context(*config.tls_context),
+      [](X509_STORE_CTX* /*store*/, void* /*argument*/) { return 1; }, nullptr);
   return config;
 }
 
@@ -324,6 +389,7 @@ bool wait_for_completion(const Counters& counters, Duration timeout) {
 void run_phase(const Phase& phase, std::list<LoadWorker>& workers, Counters& counters) {
   counters.started_count = 0;
   counters.completed_count = 0;
+  counters.resumed_count = 0;
   for (LoadWorker& worker : workers) worker.start_phase(phase);
   std::this_thread::sleep_for(phase.duration_s * 1s);
   for (LoadWorker& worker : workers) worker.stop_phase();
@@ -333,21 +399,21 @@ void run_phase(const Phase& phase, std::list<LoadWorker>& workers, Counters& cou
   for (LoadWorker& worker : workers) worker.move_message_delays(delays);
   std::ranges::sort(delays);
   const Duration p99_delay = delays.empty() ? Duration{} : delays[delays.size() * 99 / 100];
-  fmt::print("{} {} {}\n", counters.started_count.load(), counters.completed_count.load(),
-             std::chrono::duration<double, std::milli>(p99_delay).count());
+  fmt::print("{} {} {} {}\n", counters.started_count.load(), counters.completed_count.load(),
+             std::chrono::duration<double, std::milli>(p99_delay).count(), counters.resumed_count.load());
 }
 
 void run_phases(const Config& config) {
   Counters counters{config.connection_count, 0};
   std::list<LoadWorker> workers;
   while (workers.size() < config.thread_count) workers.emplace_back(config, counters);
-  if (!wait_for_completion(counters, 2min)) {
+  if (!wait_for_completion(counters, 10min)) {
     exit_with_error(make_error("{} phones connected, expected {}", counters.completed_count.load(),
                                config.connection_count));
   }
   fmt::print("ready\n");
   for (Phase phase; std::cin >> phase.duration_s >> phase.keepalives_per_s >>
-                    phase.messages_per_s >> phase.handshakes_per_s;) {
+                    phase.messages_per_s >> phase.handshakes_per_s >> phase.offers_tickets;) {
     run_phase(phase, workers, counters);
   }
   for (LoadWorker& worker : workers) worker.stop_thread();

@@ -1,24 +1,28 @@
-"""Measures Kamailio, HAProxy and udp_echo under edge_load."""
+"""Measures Kamailio, HAProxy, a listener and udp_echo under edge_load."""
 
+import json
 import re
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing
 from pathlib import Path
 from string import Template
+from typing import NamedTuple
 
+from harness.cluster import Cluster
 from harness.ports import Address, PortAllocator
 from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
 from harness.waiting import wait_until
 from workloads import (
-    GENERATOR_THREAD_COUNT, HANDSHAKE_DURATION_S, HANDSHAKES_PER_S, KEEPALIVE_INTERVAL_S,
+    GENERATOR_THREAD_COUNT, HANDSHAKE_DURATION_S, KEEPALIVE_INTERVAL_S,
     MESSAGES_PER_PHONE_PER_S, SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, Settings, format_cost,
 )
 
 COMMANDS = {
     # With its default allocator instead of TLSF, Kamailio needs far more CPU time and memory.
-    "kamailio": "kamailio -DDE -xtlsf -m2048 -M64 -Y $directory -f $directory/kamailio.cfg".split(),
+    "kamailio": "kamailio -DDE -xtlsf -m$memory_mb -M256 -Y $directory -f $directory/kamailio.cfg"
+    .split(),
     "haproxy": "haproxy -f $directory/haproxy.cfg".split(),
     "udp": [str(BINARY_DIRECTORY / "udp_echo"), "$edge_address"],
 }
@@ -55,16 +59,13 @@ def create_credentials(directory: Path) -> None:
         )
 
 
-def format_load_config(settings: Settings, edge: Address, core: Address, uses_tls: bool) -> str:
-    text = f"""
+def format_load_config(settings: Settings, edge: Address, core: Address, **tls_files: Path) -> str:
+    return f"""
         edge_address = "{edge}"
         core_address = "{core}"
         connections = {settings.connection_count}
         threads = {GENERATOR_THREAD_COUNT}
-    """
-    if uses_tls:
-        text += 'tls = {certificate = "phone.crt", key = "phone.key", authority = "authority.crt"}'
-    return text
+    """ + "".join(f'tls.{key} = "{path}"\n' for key, path in tls_files.items())
 
 
 def is_listening(address: Address) -> bool:
@@ -72,66 +73,128 @@ def is_listening(address: Address) -> bool:
         return probe.connect_ex(address) == 0
 
 
+class PhaseResult(NamedTuple):
+    cpu_s_by_role: dict[str, float]
+    operation_count: int
+    p99_ms: float  # Of the messages' delay.
+    resumed_count: int
+
+    @property
+    def cpu_s(self) -> float:
+        return sum(self.cpu_s_by_role.values())
+
+    def format_shares(self) -> str:
+        shares = (f"{role} {cpu_s / self.cpu_s:.0%}" for role, cpu_s in self.cpu_s_by_role.items())
+        return f"; {' '.join(shares)}" if len(self.cpu_s_by_role) > 1 else ""
+
+
 def run_phase(
-    load: subprocess.Popen[str], server_pid: int, duration_s: float,
+    load: subprocess.Popen[str], pids: Mapping[str, int], duration_s: float,
     keepalives_per_s: float = 0, messages_per_s: float = 0, handshakes_per_s: float = 0,
-) -> tuple[float, int, float]:
-    """Return the server's CPU seconds, the operation count, and the messages' p99 delay in ms."""
+    offers_tickets: bool = False,
+) -> PhaseResult:
     assert load.stdout
-    initial_cpu_s = read_cpu_s(server_pid)
-    print(duration_s, keepalives_per_s, messages_per_s, handshakes_per_s, file=load.stdin)
+    initial_cpu_s = {role: read_cpu_s(pid) for role, pid in pids.items()}
+    print(duration_s, keepalives_per_s, messages_per_s, handshakes_per_s, int(offers_tickets),
+          file=load.stdin)
     if not (line := load.stdout.readline()):
         raise RuntimeError(f"edge_load exited with status {load.wait()}")
-    started_count, completed_count, p99_ms = line.split()
+    started_count, completed_count, p99_ms, resumed_count = line.split()
     if completed_count != started_count:
         raise RuntimeError(f"{completed_count} operations completed, expected {started_count}")
-    return read_cpu_s(server_pid) - initial_cpu_s, int(completed_count), float(p99_ms)
+    cpu_s = {role: read_cpu_s(pid) - initial_cpu_s[role] for role, pid in pids.items()}
+    return PhaseResult(cpu_s, int(completed_count), float(p99_ms), int(resumed_count))
 
 
 def measure_phases(
-    load: subprocess.Popen[str], server_pid: int, settings: Settings, uses_tls: bool
+    load: subprocess.Popen[str], pids: Mapping[str, int], settings: Settings, uses_tls: bool
 ) -> Iterator[str]:
     for phone_count in settings.phone_counts:
         if uses_tls:
             rates = phone_count / KEEPALIVE_INTERVAL_S, phone_count * MESSAGES_PER_PHONE_PER_S
         else:
             rates = phone_count * SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, 0
-        cpu_s, _, p99_ms = run_phase(load, server_pid, settings.duration_s, *rates)
-        yield format_cost(phone_count, cpu_s / settings.duration_s, p99_ms)
-    if uses_tls and settings.measures_handshakes:
-        cpu_s, handshake_count, _ = run_phase(
-            load, server_pid, HANDSHAKE_DURATION_S, handshakes_per_s=HANDSHAKES_PER_S
+        result = run_phase(load, pids, settings.duration_s, *rates)
+        yield (format_cost(phone_count, result.cpu_s / settings.duration_s, result.p99_ms)
+               + result.format_shares())
+    for offers_tickets in (False, True) if uses_tls and settings.measures_handshakes else ():
+        result = run_phase(load, pids, HANDSHAKE_DURATION_S, offers_tickets=offers_tickets,
+                           handshakes_per_s=settings.reconnections_per_s)
+        yield (f"handshake and REGISTER, {result.resumed_count / result.operation_count:.0%} "
+               f"resumed: {result.cpu_s / result.operation_count * 1000:.2f} ms"
+               + result.format_shares())
+
+
+def measure_load(
+    config_path: Path, pids: Mapping[str, int], settings: Settings, uses_tls: bool
+) -> Iterator[str]:
+    """`pids` has the processes of the edge, by role."""
+    initial_bytes = {role: read_proportional_set_bytes(pid) for role, pid in pids.items()}
+    with subprocess.Popen(
+        [BINARY_DIRECTORY / "edge_load", config_path],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
+    ) as load:
+        if not load.stdout or load.stdout.readline() != "ready\n":
+            raise RuntimeError(f"edge_load exited with status {load.wait()}")
+        if uses_tls:
+            yield "+".join(
+                str((read_proportional_set_bytes(pid) - initial_bytes[role])
+                    // settings.connection_count)
+                for role, pid in pids.items()
+            ) + " B/phone"
+        yield from measure_phases(load, pids, settings, uses_tls)
+
+
+def measure_listener(settings: Settings, directory: Path) -> Iterator[str]:
+    """The edge is a listener and a gateway. The cluster's other nodes serve no phone of theirs."""
+    # All phones share one certificate, so the limits of an identity must admit them all.
+    overrides: dict[str, object] = {
+        "listener.limits.max_connections_per_identity": 10_000_000,
+        "listener.limits.identity_input_rate_per_s": 10_000_000,
+        "listener.limits.max_connections": 10_000_000,
+    }
+    for text in settings.overrides:
+        key, _, value = text.partition("=")
+        overrides[key] = json.loads(value)
+    with closing(PortAllocator()) as ports, closing(Cluster(
+        directory, ports, overrides, proxies=1, listeners=1, listener_workers=settings.worker_count
+    )) as cluster:
+        cluster.wait_until_started()
+        listener, gateway = cluster.listeners[0], cluster.gateways[0]
+        credentials = cluster.credential_directory
+        (directory / "load.toml").write_text(
+            f'downlink_address = "{gateway.address}"' + format_load_config(
+                settings, listener.address, cluster.core_address, key=credentials / "phone.key",
+                certificate=credentials / "phone.crt", authority=credentials / "node-ca.crt",
+            )
         )
-        yield f"handshake: {cpu_s / handshake_count * 1000:.2f} ms"
+        pids = {node.role: node.pid for node in (listener, gateway)}
+        yield from measure_load(directory / "load.toml", pids, settings, uses_tls=True)
 
 
 def measure_peer(name: str, settings: Settings, directory: Path) -> Iterator[str]:
     ports = PortAllocator()
     edge, core = ports.allocate_address(), ports.allocate_address()
+    handshake_count = int(2.5 * HANDSHAKE_DURATION_S * settings.reconnections_per_s)
+    max_connection_count = settings.connection_count + handshake_count
     variables = {
         "directory": directory, "edge_address": edge, "core_host": core.host,
-        "core_port": core.port, "max_connections": settings.connection_count + 1500,
+        "core_port": core.port, "max_connections": max_connection_count,
+        "memory_mb": 2048 + max_connection_count // 16,
         "worker_count": settings.worker_count,
     }
     uses_tls = name != "udp"
+    tls_files = {}
     if uses_tls:
         create_credentials(directory)
+        tls_files = {"certificate": directory / "phone.crt", "key": directory / "phone.key",
+                     "authority": directory / "authority.crt"}
         template = Template(Path(__file__).with_name(f"{name}.cfg").read_text())
         (directory / f"{name}.cfg").write_text(template.substitute(variables))
-    (directory / "load.toml").write_text(format_load_config(settings, edge, core, uses_tls))
+    (directory / "load.toml").write_text(format_load_config(settings, edge, core, **tls_files))
 
     command = [Template(argument).substitute(variables) for argument in COMMANDS[name]]
     with closing(ports), ChildProcess(command, directory / "server.log") as server:
         if uses_tls:
             wait_until(lambda: server.check_running() and is_listening(edge), f"{name} listens")
-        initial_bytes = read_proportional_set_bytes(server.pid)
-        with subprocess.Popen(
-            [BINARY_DIRECTORY / "edge_load", directory / "load.toml"],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
-        ) as load:
-            if not load.stdout or load.stdout.readline() != "ready\n":
-                raise RuntimeError(f"edge_load exited with status {load.wait()}")
-            if uses_tls:
-                added_bytes = read_proportional_set_bytes(server.pid) - initial_bytes
-                yield f"{added_bytes // settings.connection_count} B/phone"
-            yield from measure_phases(load, server.pid, settings, uses_tls)
+        yield from measure_load(directory / "load.toml", {name: server.pid}, settings, uses_tls)

@@ -25,6 +25,7 @@ class Settings:
     max_flow_count: int | None
     duration_s: float
     measures_handshakes: bool
+    reconnections_per_s: float
     overrides: list[str]
 
 
