@@ -49,7 +49,7 @@ struct Phase {
 struct Config {
   SocketAddress edge_address;
   SocketAddress core_address;
-  SocketAddress downlink_address;  // For the core's datagrams.
+  SocketAddress downlink_address;                // For the core's datagrams.
   std::shared_ptr<net::TlsContext> tls_context;  // Null for udp_echo, which takes only keepalives.
   std::size_t connection_count = 0;
   std::size_t thread_count = 0;
@@ -91,9 +91,9 @@ std::string make_request_head(std::string_view method, std::string_view target,
 Bytes add_timed_body(std::string_view head, std::size_t size, MonotonicTime send_time) {
   const std::size_t overhead = head.size() + std::strlen("Content-Length: 9999\r\n\r\n");
   const std::size_t body_size = std::max(size, overhead + kTimeDigitCount) - overhead;
-  return copy_bytes(to_byte_view(fmt::format("{}Content-Length: {:4}\r\n\r\n{:0{}}", head,
-                                             body_size, (send_time - MonotonicTime{}).count(),
-                                             body_size)));
+  return copy_bytes(
+      to_byte_view(fmt::format("{}Content-Length: {:4}\r\n\r\n{:0{}}", head, body_size,
+                               (send_time - MonotonicTime{}).count(), body_size)));
 }
 
 Duration measure_delay(const sip::Message& message) {
@@ -228,7 +228,8 @@ class LoadWorker {
       send_response(add_timed_body(head.substr(0, head.rfind("Content-Length")), select_size(),
                                    net::read_monotonic_time()));
     } else if (message.is_request()) {
-      send_response(sip::make_response(message, {200, "OK"}, "2", path != nullptr ? path->line : ""));
+      send_response(
+          sip::make_response(message, {200, "OK"}, "2", path != nullptr ? path->line : ""));
     } else {
       if (path != nullptr) phone->route_header = fmt::format("Route: {}\r\n", path->value);
       ++counters_.completed_count;
@@ -287,7 +288,8 @@ class LoadWorker {
       const double selector = std::uniform_real_distribution<>(0, rate_per_s)(random_);
       if (selector < phase_.handshakes_per_s) {
         connect_phone(phase_.offers_tickets
- ? phones_[random_() % phone_count_].connection->get_ticket() : nullptr);
+                          ? phones_[random_() % phone_count_].connection->get_ticket()
+                          : nullptr);
       } else if (selector < phase_.handshakes_per_s + transactions_per_s) {
         ++counters_.started_count;  // Its response.
         send_request();
@@ -300,7 +302,8 @@ class LoadWorker {
 
   void send_keepalive() {
     keepalive_phone_index_ = (keepalive_phone_index_ + 1) % phone_count_;
-    if (config_.tls_context) return phones_[keepalive_phone_index_].connection->send_bytes(to_byte_view(kPing));
+    if (config_.tls_context)
+      return phones_[keepalive_phone_index_].connection->send_bytes(to_byte_view(kPing));
     const ByteArray<kKeepaliveDatagramSize> payload{};
     udp_sockets_[keepalive_phone_index_].send_datagram(config_.edge_address, payload);
   }
@@ -310,11 +313,11 @@ class LoadWorker {
     Phone& phone = phones_[phone_index];
     const std::string address = to_string(phone.connection->get_address());
     const auto make_request = [&](const std::string& sent_by, std::string_view route_header) {
-      return add_timed_body(make_request_head("MESSAGE",
-                                              fmt::format("sip:phone@{};transport=tls", address),
-                                              sent_by, generate_id()) +
-                                std::string(route_header),
-                            select_size(), next_send_time_);
+      return add_timed_body(
+          make_request_head("MESSAGE", fmt::format("sip:phone@{};transport=tls", address), sent_by,
+                            generate_id()) +
+              std::string(route_header),
+          select_size(), next_send_time_);
     };
     if (const bool is_uplink = std::bernoulli_distribution()(random_); is_uplink) {
       phone.connection->send_bytes(make_request("TLS " + address, ""));
@@ -400,7 +403,8 @@ void run_phase(const Phase& phase, std::list<LoadWorker>& workers, Counters& cou
   std::ranges::sort(delays);
   const Duration p99_delay = delays.empty() ? Duration{} : delays[delays.size() * 99 / 100];
   fmt::print("{} {} {} {}\n", counters.started_count.load(), counters.completed_count.load(),
-             std::chrono::duration<double, std::milli>(p99_delay).count(), counters.resumed_count.load());
+             std::chrono::duration<double, std::milli>(p99_delay).count(),
+             counters.resumed_count.load());
 }
 
 void run_phases(const Config& config) {

@@ -45,7 +45,7 @@ struct OwnEntries {
 
 // Removes the listener's Routes from a valid request, or its Via and Record-Route from a valid
 // response. A response without that Via has no instance.
-OwnEntries remove_own_entries(const ClientAddresses& client, sip::ProxiedMessage& message);
+OwnEntries remove_own_entries(const ClientAddresses& client, sip::ProxiedMessage& proxied);
 // Whether `request` is a keepalive for the listener itself.
 bool is_local_probe(const ClientAddresses& client, const sip::Message& request);
 

@@ -59,7 +59,7 @@ Result<> MessageStream::process_upgrade(ByteView input, const FrameCallback& on_
   if (end_index == std::string::npos) return {};
   const std::size_t size = end_index + kEmptyLine.size();
   const UpgradeDecision decision = answer_upgrade_request(
-      std::string_view(upgrade.request).substr(0, size), upgrade.origin_policy);
+      std::string_view{upgrade.request}.substr(0, size), upgrade.origin_policy);
   sink(to_byte_view(decision.response));
   if (!decision.result) return decision.result;
   state_.emplace<WebSocketFramer>();

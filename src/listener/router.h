@@ -115,7 +115,7 @@ class Router final : private EndpointHost, private SessionOutput {
   [[nodiscard]] const SenderInfo* find_sender(const EndpointId& endpoint) const override;
   [[nodiscard]] std::optional<ClusterTime> find_attachment_time(
       const EndpointId& endpoint) const override;
-  bool deliver_message(const EndpointId& endpoint, ByteView message) override;
+  bool deliver_message(const EndpointId& id, ByteView message) override;
   void detach_endpoint(const EndpointId& endpoint) override;
   std::optional<std::uint64_t> send_to_gateway(const EndpointId& endpoint, Bytes message,
                                                const SendOptions& options) override;
@@ -123,7 +123,7 @@ class Router final : private EndpointHost, private SessionOutput {
                       std::string_view text) override;
 
   // Returns the response for the client, or the outcome of a message that was forwarded or dropped.
-  sip::Decision route_uplink(ConnectionId connection, Client& client, sip::ProxiedMessage& message);
+  sip::Decision route_uplink(ConnectionId connection, Client& client, sip::ProxiedMessage& proxied);
   // These two return the status with which the message is refused, if there is no attachment.
   Result<Attachment*, sip::Status> select_for_register(Client& client, const sip::Message& request);
   static Result<Attachment*, sip::Status> select_for_message(Client& client,

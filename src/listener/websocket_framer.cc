@@ -129,8 +129,8 @@ Result<> WebSocketFramer::process_input(ByteView input, const ByteSink& on_messa
 
 void WebSocketFramer::write_message(ByteView message, const ByteSink& sink) {
   Context context;
-  const wslay_event_msg frame{is_utf8(message) ? WSLAY_TEXT_FRAME : WSLAY_BINARY_FRAME,
-                              message.data(), message.size()};
+  const std::uint8_t opcode = is_utf8(message) ? WSLAY_TEXT_FRAME : WSLAY_BINARY_FRAME;
+  const wslay_event_msg frame{opcode, message.data(), message.size()};
   SIGEDGE_CHECK(wslay_event_queue_msg(context.native.get(), &frame) == 0);
   context.flush_output(sink);
 }

@@ -124,26 +124,25 @@ std::vector<Bytes> make_client_messages() {
 }  // namespace
 
 std::vector<FuzzTarget> make_listener_targets() {
-  return {
-      {"proxy_header",
-       test_proxy_header,
-       {copy_text_bytes("PROXY TCP6 2001:db8::1 2001:db8::2 40000 5061\r\n"),
-        *decode_hex("0d0a0d0a000d0a515549540a2111000cc0000201c00002029c4013c5")}},
-      {"websocket_upgrade",
-       std::bind_front(test_client_stream, ClientTransport::kWebSocket),
-       {copy_text_bytes(kUpgradeRequest)}},
-      // A fragment, a ping, the final fragment, and a Close.
-      {"websocket_frames",
-       test_websocket_frames,
-       {*decode_hex("0182000000006162898100000000708082000000006364888000000000")}},
-      {"tls_records", test_tls_records, {*decode_hex("1703030011" + std::string(34, '0'))}},
-      {"tls_inner_plaintext",
-       test_tls_inner_plaintext,
-       {*decode_hex("0d0a0d0a170000"), *decode_hex("180000010116")}},
-      {"ticket_credential",
-       test_ticket_credential,
-       {listener::encode_credential({.identity = "sip:alice@example.net"})}},
-      {"client_rules", test_client_rules, make_client_messages()}};
+  return {{"proxy_header",
+           test_proxy_header,
+           {copy_text_bytes("PROXY TCP6 2001:db8::1 2001:db8::2 40000 5061\r\n"),
+            *decode_hex("0d0a0d0a000d0a515549540a2111000cc0000201c00002029c4013c5")}},
+          {"websocket_upgrade",
+           std::bind_front(test_client_stream, ClientTransport::kWebSocket),
+           {copy_text_bytes(kUpgradeRequest)}},
+          // A fragment, a ping, the final fragment, and a Close.
+          {"websocket_frames",
+           test_websocket_frames,
+           {*decode_hex("0182000000006162898100000000708082000000006364888000000000")}},
+          {"tls_records", test_tls_records, {*decode_hex("1703030011" + std::string(34, '0'))}},
+          {"tls_inner_plaintext",
+           test_tls_inner_plaintext,
+           {*decode_hex("0d0a0d0a170000"), *decode_hex("180000010116")}},
+          {"ticket_credential",
+           test_ticket_credential,
+           {listener::encode_credential({.identity = "sip:alice@example.net"})}},
+          {"client_rules", test_client_rules, make_client_messages()}};
 }
 
 }  // namespace sigedge::fuzz

@@ -73,7 +73,8 @@ def test_phones_call_through_kamailio(cluster, certificates, ports):
         core = Kamailio(cluster.directory / "kamailio-tls", cluster.core_address, settings)
         resources.enter_context(core).wait_until_ready()
         alice, bob = (
-            resources.enter_context(run_subscriber(cluster, ports, user)) for user in ("alice", "bob")
+            resources.enter_context(run_subscriber(cluster, ports, user))
+            for user in ("alice", "bob")
         )
         for caller, callee, first, second in [(alice, bob, alice, bob), (bob, alice, alice, bob)]:
             caller.start_call(callee)

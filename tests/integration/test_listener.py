@@ -117,7 +117,9 @@ def test_certificate_client_exchanges_messages(cluster, core, make_client, trans
 
 
 def test_default_listener_refuses_clients_without_a_phone_certificate(cluster, make_client):
-    node_credential = tuple(cluster.credential_directory / f"proxy-0.{end}" for end in ("crt", "key"))
+    node_credential = tuple(
+        cluster.credential_directory / f"proxy-0.{suffix}" for suffix in ("crt", "key")
+    )
     for transport in TRANSPORTS:
         assert_refused(make_client(transport, has_certificate=False), cluster.listeners[0])
     with ListenerClient(make_tls_context(cluster, node_credential), "proxy") as client:
@@ -273,8 +275,9 @@ def test_anonymous_call_shows_nothing_of_the_listener_or_the_client(cluster, cor
 
 @pytest.mark.parametrize("preamble", [
     b"PROXY TCP4 198.51.100.7 203.0.113.1 40000 5061\r\n",
-    b"\r\n\r\n\0\r\nQUIT\n\x21\x11" + struct.pack("!H4s4sHH3s", 15, bytes([198, 51, 100, 7]),
-                                                bytes([203, 0, 113, 1]), 40000, 5061, b"\4\0\0"),
+    b"\r\n\r\n\0\r\nQUIT\n\x21\x11" + struct.pack(
+        "!H4s4sHH3s", 15, bytes([198, 51, 100, 7]), bytes([203, 0, 113, 1]), 40000, 5061, b"\4\0\0"
+    ),
 ], ids=["version1", "version2"])
 def test_proxy_header_counts_only_from_load_balancers(cluster, core, make_client, preamble):
     listener, client = cluster.listeners[2], make_client()
@@ -324,7 +327,8 @@ def test_websocket_reassembles_fragments_around_a_ping(cluster, core, make_clien
 def test_unframeable_input_closes_at_once(cluster, make_client, transport, data, status_code):
     client = make_client(transport).connect(cluster.listeners[0])
     if isinstance(data, str):
-        data = client.make_request("MESSAGE", "sip:b@x").replace_text("Content-Length: 0", data).data
+        request = client.make_request("MESSAGE", "sip:b@x")
+        data = request.replace_text("Content-Length: 0", data).data
     client.socket.sendall(data)
     if status_code:
         assert client.receive_message().status_code == status_code
@@ -334,7 +338,8 @@ def test_unframeable_input_closes_at_once(cluster, make_client, transport, data,
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_malformed_message_gets_400_and_keeps_the_connection(cluster, make_client, transport):
     client = make_client(transport).connect(cluster.listeners[0])
-    client.send_message(client.make_request("MESSAGE", "sip:b@x").replace_text("CSeq: 1", "CSeq: x"))
+    request = client.make_request("MESSAGE", "sip:b@x")
+    client.send_message(request.replace_text("CSeq: 1", "CSeq: x"))
     assert client.receive_message().status_code == 400
     client.send_message(SipMessage(b"SIP/2.0 200 OK\r\nContent-Length: 0\r\n\r\n"))
     client.exchange_keepalive()
@@ -362,12 +367,14 @@ def test_source_with_many_unauthenticated_connections_is_refused_without_a_hands
     cluster, core, make_client
 ):
     listener = cluster.listeners[2]
-    refused_count = listener.get_metric("sigedge_listener_closed_connections_total", reason="refused")
+    metric_name = "sigedge_listener_closed_connections_total"
+    refused_count = listener.get_metric(metric_name, reason="refused")
     with contextlib.ExitStack() as connections:
         for _ in range(40):
-            connections.enter_context(socket.create_connection(listener.address, 5, ("127.0.8.1", 0)))
+            connection = socket.create_connection(listener.address, 5, ("127.0.8.1", 0))
+            connections.enter_context(connection)
         wait_until(
-            lambda: listener.get_metric("sigedge_listener_closed_connections_total", reason="refused")
+            lambda: listener.get_metric(metric_name, reason="refused")
             >= refused_count + 32,
             "each of the two workers keeps four connections", timeout_s=10,
         )
@@ -376,7 +383,8 @@ def test_source_with_many_unauthenticated_connections_is_refused_without_a_hands
 
 @pytest.mark.parametrize("options", [["-tls1_3"], ["-tls1_3", "-maxfraglen", "512"],
                                      ["-tls1_2", "-maxfraglen", "512"],
-                                     ["-tls1_3", "-groups", "ffdhe2048:P-256", "-record_padding", "64"]])
+                                     ["-tls1_3", "-groups", "ffdhe2048:P-256",
+                                      "-record_padding", "64"]])
 def test_openssl_client_with_key_update_and_small_records(cluster, make_client, tmp_path, options):
     listener = cluster.listeners[1]
     request = make_client().make_request("OPTIONS", f"sip:{listener.address}", [])

@@ -20,21 +20,26 @@ def cluster(start_module_cluster):
 
 
 def connect_client(cluster, user, password=None, listener_index=0):
-    client = ListenerClient(make_tls_context(cluster), user, password=password or f"{user}-password")
+    password = password or f"{user}-password"
+    client = ListenerClient(make_tls_context(cluster), user, password=password)
     return client.connect(cluster.listeners[listener_index])
+
+
+def request_status(client, method):
+    return client.request_response(client.make_request(method, client.uri)).status_code
 
 
 def test_core_without_a_subscriber_table_refuses(start_cluster):
     cluster = start_cluster(proxies=1, listeners=1, listener_workers=1, overrides=OVERRIDES)
     with run_core(cluster), connect_client(cluster, "alice") as client:
-        assert client.request_response(client.make_request("REGISTER", client.uri)).status_code == 403
+        assert request_status(client, "REGISTER") == 403
 
 
 @pytest.mark.parametrize(("user", "password"), [("alice", "wrong"), ("nobody", "alice-password")])
 def test_invalid_credentials_are_challenged_again(cluster, user, password):
     with connect_client(cluster, user, password) as client:
-        assert client.request_response(client.make_request("REGISTER", client.uri)).status_code == 401
-        assert client.request_response(client.make_request("MESSAGE", client.uri)).status_code == 403
+        assert request_status(client, "REGISTER") == 401
+        assert request_status(client, "MESSAGE") == 403
 
 
 def test_password_registers_only_its_own_user(cluster):
@@ -53,7 +58,8 @@ def test_requests_are_challenged_and_get_the_authenticated_identity(cluster, por
     with connect_client(cluster, "carol") as client, run_scripted_phone(cluster, ports) as peer:
         client.register_contact()
         request = client.make_request("MESSAGE", peer.uri)
-        forged_request = client.make_request("MESSAGE", peer.uri).replace_text("<sip:carol", "<sip:bob")
+        forged_request = client.make_request("MESSAGE", peer.uri)
+        forged_request = forged_request.replace_text("<sip:carol", "<sip:bob")
         assert client.request_response(forged_request).status_code == 403
 
         client.send_message(request)

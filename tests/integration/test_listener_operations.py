@@ -93,7 +93,8 @@ def test_ticket_keys_rotate_and_only_listeners_hold_them(cluster):
     assert [path.name for path in paths if "session_ticket" in path.read_text()] == [
         "cluster-keys.listener.toml"
     ]
-    assert "sip_token" not in (cluster.credential_directory / "cluster-keys.listener.toml").read_text()
+    key_path = cluster.credential_directory / "cluster-keys.listener.toml"
+    assert "sip_token" not in key_path.read_text()
     client = make_client(cluster)
     assert not is_resumed(client, cluster.listeners[0])
     old_session = client.session
@@ -118,7 +119,8 @@ def test_public_certificate_and_phone_authority_are_reloaded(cluster, tmp_path):
 
     def issue_certificate(key_type):
         """Like those of public authorities, it has no common name."""
-        run_command("openssl", "req", "-x509", "-nodes", "-newkey", *key_type, "-subj", "/O=Example",
+        run_command("openssl", "req", "-x509", "-nodes", "-newkey", *key_type,
+                    "-subj", "/O=Example",
                     "-addext", "subjectAltName=DNS:edge.sigedge.test", "-out", certificate_path,
                     "-keyout", key_path)
         client = make_client(cluster)
@@ -145,7 +147,8 @@ def test_public_certificate_and_phone_authority_are_reloaded(cluster, tmp_path):
 
         key_path.write_text(key)
         run_sigedge("cert", "authority", "Other", "--out", tmp_path / "other")
-        (cluster.credential_directory / "phone-ca.crt").write_text((tmp_path / "other.crt").read_text())
+        other_authority = (tmp_path / "other.crt").read_text()
+        (cluster.credential_directory / "phone-ca.crt").write_text(other_authority)
         reloaded_at = time.monotonic()
         assert reload_node(listener)
         assert first.wait_for_close() - reloaded_at < 5

@@ -38,7 +38,7 @@ def call_over_tls(cluster: Cluster, ports: PortAllocator, callee: Subscriber) ->
     directory = cluster.directory / "carol"
     with TlsBaresip(directory, "carol", PASSWORD, ports.allocate_address(), cluster) as carol:
         carol.wait_for_event("registered")
-        print("\ncarol's baresip has no agent: it registers at the listener over TLS, with a password")
+        print("\ncarol's baresip has no agent, and registers over TLS with a password")
         carol.send_command("dial", callee.phone.uri)
         callee.phone.wait_for_event("CALL_INCOMING")
         callee.phone.send_command("accept")
@@ -50,7 +50,7 @@ def call_over_tls(cluster: Cluster, ports: PortAllocator, callee: Subscriber) ->
 
 def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
     """Return whether the call survived in time, with no handshake, REGISTER or store write."""
-    print("Starting etcd, 3 stores, 3 proxies, 2 gateways, a listener, and Kamailio as the SIP core")
+    print("Starting etcd, 3 stores, 3 proxies, 2 gateways, a listener, and Kamailio as the core")
     ports = resources.enter_context(contextlib.closing(PortAllocator()))
     overrides = {"listener.client_authentication": "core"}
     cluster = Cluster(directory, ports, gateways=2, listeners=1, overrides=overrides)

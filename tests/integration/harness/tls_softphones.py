@@ -43,7 +43,7 @@ class TlsBaresip(ConsoleBaresip):
 
 class TlsLinphone(ConsolePhone):
     hangup_command = Linphone.hangup_command
-    event_patterns = Linphone.event_patterns
+    event_patterns = Linphone.event_patterns | {"registered": r"to \[LinphoneRegistrationOk\]"}
 
     def __init__(
         self, directory: Path, user: str, password: str, address: Address, cluster: Cluster
@@ -53,7 +53,8 @@ class TlsLinphone(ConsolePhone):
         config_path = directory / "linphonerc"
         # It compares an IP address only with a certificate's DNS names.
         config_path.write_text(
-            "[sip]\nsip_port=0\nsip_tcp_port=0\nsip_tls_port=-1\nuse_ipv6=0\nipv6_migration_done=1\n"
+            "[sip]\nsip_port=0\nsip_tcp_port=0\nsip_tls_port=-1\nuse_ipv6=0\n"
+            "ipv6_migration_done=1\n"
             "auto_net_state_mon=0\ndefault_proxy=0\nregister_only_when_network_is_up=0\n"
             f"root_ca={cluster.credential_directory / 'node-ca.crt'}\nverify_server_cn=0\n"
             f"[rtp]\naudio_rtp_port={address.port + 2}\n"
