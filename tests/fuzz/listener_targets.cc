@@ -25,8 +25,8 @@ void test_proxy_header(ByteView input) {
 
 struct StreamResult {
   std::vector<std::string> messages;
-  bool is_open = true;
-  bool has_partial_message = false;
+  // Open, and between messages. When wslay rejects an incomplete Close depends on its segments.
+  bool is_idle = false;
 
   friend bool operator==(const StreamResult&, const StreamResult&) = default;
 };
@@ -35,13 +35,14 @@ StreamResult read_client_stream(ClientTransport transport, ByteView input,
                                 std::size_t segment_size) {
   listener::MessageStream stream(transport, {.has_certificate = true});
   StreamResult result;
-  for (std::size_t offset = 0; offset < input.size() && result.is_open; offset += segment_size) {
-    result.is_open = static_cast<bool>(stream.process_input(
+  bool is_open = true;
+  for (std::size_t offset = 0; offset < input.size() && is_open; offset += segment_size) {
+    is_open = static_cast<bool>(stream.process_input(
         input.subspan(offset, std::min(segment_size, input.size() - offset)),
         [&](const sip::Frame& frame) { result.messages.emplace_back(frame.text); },
         [](ByteView /*output*/) {}));
   }
-  result.has_partial_message = result.is_open && stream.has_partial_message();
+  result.is_idle = is_open && !stream.has_partial_message();
   return result;
 }
 

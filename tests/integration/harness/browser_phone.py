@@ -89,7 +89,7 @@ class BrowserPhone:
         target = browser.call_method("Target.createTarget", url=browser.page_path.as_uri())
         session = browser.call_method("Target.attachToTarget", flatten=True, **target)
         self._session_id = session["sessionId"]
-        wait_until(lambda: self.evaluate("typeof startPhone") == "function", "the page has loaded")
+        wait_until(lambda: bool(self.evaluate("'startPhone' in window")), "the page has loaded")
         arguments = [f"wss://{address}", self.uri, password, has_webrtc_peer]
         self.evaluate(f"startPhone(...{json.dumps(arguments)})")
 
