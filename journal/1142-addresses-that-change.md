@@ -28,6 +28,10 @@ The map's format is on every disk and is shared with 0.4.0, so it cannot hold a 
 
 Each channel consults the translation when it connects. It lives in the TLS context, beside the excluded names, because that already reaches every thread and command.
 
+**The first version followed only DNS names.** But many containers get their own IP address written into their file at each start. Such a store must prove that it is the one in the map, and its name does not. Its disk does:
+a store saves the map's address once that equals its own, and registers it as its alias from then on. An empty store from a restored plan never saves one. A copy of a running store's disk does have it, and shows as a name conflict.
+`status` follows registrations in the same way.
+
 **Limit.** Nodes learn a new address through etcd, for stores as for the other roles. A store with an empty state directory finds no aliased peer while etcd is down.
 
 ## The core
@@ -36,3 +40,4 @@ Kamailio accepts names in `dispatcher.list`, and can refresh the addresses that 
 and removes return paths by that text. Editing the sets through RPC would leave them empty after each `dispatcher.reload`. A script that rewrites the file needs no change of the routes.
 
 **Test.** `test_address_changes.py` runs three hosts in network namespaces, each with every role, and Kamailio. They move one at a time, each to the address that the previous one left, or all exchange addresses at once.
+Its first version called an idle phone whose proxies had all moved within 8 s, and failed once: that phone has no route until it next sends. Other cases exchange the addresses in the files of each role.

@@ -115,10 +115,33 @@ void check_advertised_addresses(const Plan& plan, const net::TlsContext& tls_con
   }
 }
 
+// Asks each node again that was not ready at its planned admin address, and has registered another.
+void follow_moved_nodes(const std::vector<control::NodeRecord>& records, ClusterStatus& status) {
+  query_nodes(status.nodes, [&](NodeStatus& entry) {
+    const auto record =
+        std::ranges::find(records, entry.node->name, &control::NodeRecord::get_name);
+    if (entry.readiness || record == records.end() || record->admin_address.ip.is_wildcard() ||
+        record->admin_address == entry.node->admin_address) {
+      return;
+    }
+    auto node = std::make_shared<Node>(*entry.node);
+    entry.warnings.push_back(
+        fmt::format("has admin address {}, but {} in the plan; update plan.json",
+                    to_string(record->admin_address), to_string(node->admin_address)));
+    node->admin_address = record->admin_address;
+    node->address.ip = record->admin_address.ip;
+    if (const auto* store = std::get_if<control::StoreRegistration>(&record->member))
+      node->address = store->address;
+    entry.node = (entry.moved_node = std::move(node)).get();
+    query_node(entry);
+  });
+}
+
 Result<> query_registrations(const Plan& plan, control::ControlAdmin& control,
                              ClusterStatus& status) {
   const auto records = control.read_nodes();
   if (!records) return records.error();
+  follow_moved_nodes(*records, status);
   for (NodeStatus& entry : status.nodes) {
     const auto record =
         std::ranges::find(*records, entry.node->name, &control::NodeRecord::get_name);
@@ -226,7 +249,8 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
     }
     if (!index) continue;
     if (const SocketAddress& address = (*map)->nodes[*index].address;
-        address != make_store_node(node).address) {
+        address != make_store_node(node).address &&
+        control.get_tls_context()->resolve_peer_address(node.name, address) != node.address) {
       status.problems.push_back(fmt::format(
           "the partition map has {0} at {1}, and the plan at {2}; run `sigedge add {0}`", node.name,
           to_string(address), to_string(node.address)));

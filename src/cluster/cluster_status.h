@@ -8,6 +8,7 @@ namespace sigedge::cluster {
 
 struct NodeStatus {
   const Node* node = nullptr;
+  std::shared_ptr<const Node> moved_node;  // Owns `node` if its addresses differ from the plan's.
   Result<> readiness;
   std::map<std::string, std::uint64_t> counts;
   std::map<std::string, std::string> attributes;

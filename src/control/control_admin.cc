@@ -33,10 +33,11 @@ std::uint32_t convert_to_seconds(ClusterTime time) {
 }  // namespace
 
 struct ControlAdmin::State {
-  State(const service::ControlConfig& config, std::shared_ptr<const net::TlsContext> tls_context,
+  State(const service::ControlConfig& config, std::shared_ptr<net::TlsContext> tls_context,
         AdminFiles admin_files)
       : keys{config.prefix},
         files(std::move(admin_files)),
+        shared_tls_context(tls_context),
         verifier{config.admin_public_key, tls_context},
         replica("", config.admin_public_key),
         etcd(loop, config.endpoints, std::move(tls_context)) {}
@@ -117,6 +118,19 @@ struct ControlAdmin::State {
     const Result<SecretKey> key = read_signing_key();
     if (!key) return key.error();
     return sign_admin_value(*key, name, object);
+  }
+
+  // Makes the addresses in the partition map reach the stores that have moved.
+  Result<> read_store_addresses() {
+    const auto entries = list_entries(keys.get_node_prefix(net::NodeRole::kStore));
+    if (!entries) return entries.error();
+    for (const auto& [name, entry] : *entries) {
+      const Result<NodeRecord> record = verify_registration(net::NodeRole::kStore, name, entry);
+      const auto* store = record ? std::get_if<StoreRegistration>(&record->member) : nullptr;
+      if (store != nullptr && store->alias)
+        shared_tls_context->set_peer_address(name, *store->alias, store->address);
+    }
+    return {};
   }
 
   Result<> read_store_list() {
@@ -240,6 +254,7 @@ struct ControlAdmin::State {
 
   KeyLayout keys;
   AdminFiles files;
+  std::shared_ptr<net::TlsContext> shared_tls_context;
   ValueVerifier verifier;
   RecordReplica replica;
   AdminRecords& records = replica.get_records();
@@ -253,7 +268,7 @@ struct ControlAdmin::State {
 };
 
 ControlAdmin::ControlAdmin(const service::ControlConfig& config,
-                           std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files,
+                           std::shared_ptr<net::TlsContext> tls_context, AdminFiles files,
                            std::vector<RecordPeer> nodes)
     : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {
   state_->nodes = std::move(nodes);
@@ -361,6 +376,7 @@ Result<std::optional<PartitionMap>> ControlAdmin::read_partition_map() {
   if (!entry) return entry.error();
   if (entry->mod_revision == 0) return std::optional<PartitionMap>();
   Result<PartitionMap> map = decode_stored_partition_map(state_->verifier, entry->value);
+  if (const Result<> read = state_->read_store_addresses(); !read) return read.error();
   // A list that is read after the map is at least as new.
   Result<> result = map ? state_->read_store_list() : map.error();
   if (const auto list = get_store_list(); result && list) result = list->check_map(*map);

@@ -30,9 +30,8 @@ struct RevocationChange {
 class ControlAdmin {
  public:
   // It exchanges the administrator's records with the admin ports of `nodes`.
-  ControlAdmin(const service::ControlConfig& config,
-               std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files = {},
-               std::vector<RecordPeer> nodes = {});
+  ControlAdmin(const service::ControlConfig& config, std::shared_ptr<net::TlsContext> tls_context,
+               AdminFiles files = {}, std::vector<RecordPeer> nodes = {});
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 

@@ -19,7 +19,7 @@ struct StoreRegistration {
   std::string name;
   std::string zone;
   SocketAddress address;
-  // If `address` was resolved from a host name, the partition map can list the store under this.
+  // The address under which the partition map lists the store, once it knows that.
   std::optional<SocketAddress> alias;
 
   friend bool operator==(const StoreRegistration&, const StoreRegistration&) = default;

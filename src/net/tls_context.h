@@ -43,7 +43,7 @@ class TlsContext {
   // Rejects every node certificate that has one of `names`, also after reload().
   void exclude_nodes(std::set<std::string> names);
 
-  // A channel to the node `name` at `alias` (address_alias.h) then connects to `address`.
+  // A channel to the node `name` at `alias` then connects to `address`.
   void set_peer_address(std::string name, const SocketAddress& alias, const SocketAddress& address);
   // Returns `address` unless it is a known alias of the node `name`.
   [[nodiscard]] SocketAddress resolve_peer_address(const std::string& name,

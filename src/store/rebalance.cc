@@ -114,13 +114,17 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
     if (std::find(map.nodes.begin(), map.nodes.end(), store) != map.nodes.end()) return map;
     const std::optional<NodeIndex> node = map.find_node(store.name);
     if (node && map.nodes[*node].address != store.address) {
-      if (!fetch_store_maps(control.get_tls_context(), {map.nodes[*node]}).empty()) {
+      const bool has_moved = control.get_tls_context()->resolve_peer_address(
+                                 store.name, map.nodes[*node].address) == store.address;
+      if (!has_moved && !fetch_store_maps(control.get_tls_context(), {map.nodes[*node]}).empty()) {
         return make_error(
             "cannot move {0} to {1}: another {0} is running at {2}; stop one of them, or use the "
             "cluster's current plan",
             store.name, to_string(store.address), to_string(map.nodes[*node].address));
       }
       Result<PartitionMap> next_map = set_store_address(map, *node, store.address);
+      // The map can list another store there. Nodes reach both through their aliases.
+      if (!next_map && has_moved) next_map = map;
       if (!next_map || map.nodes[*node].state == StoreState::kActive) return next_map;
       return cancel_store_drain(*std::move(next_map), *node);
     }

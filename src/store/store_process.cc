@@ -6,6 +6,7 @@
 #include "service/descriptor_guard.h"
 #include "store/disk_identity.h"
 #include "store/disk_verifier.h"
+#include "store/map_address.h"
 #include "store/rebuild_check.h"
 #include "store/store_server.h"
 
@@ -40,17 +41,28 @@ class StoreProcess {
     });
     node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
     control_.serve_admin_port(node);
-    control_.register_member(control::StoreRegistration{
-        config.node.name, config.node.zone, config.listen_address, config.address_alias});
+    register_store();
     control_.watch_drain_request([this] { node_.start_drain(); });
     control_.watch_partition_map([this](std::shared_ptr<const PartitionMap> map) {
       control_map_ = std::move(map);
+      update_map_address();
       if (server_) server_->handle_control_map(*control_map_);
     });
     supervision_timer_.start_after(0s);
   }
 
  private:
+  void register_store() {
+    control_.register_member(control::StoreRegistration{
+        config_.node.name, config_.node.zone, config_.listen_address, map_address_.get_alias()});
+  }
+
+  void update_map_address() {
+    if (server_ && control_map_.value_or(nullptr) && !node_.is_draining() &&
+        map_address_.update_alias(**control_map_))
+      register_store();
+  }
+
   void supervise_server() {
     supervision_timer_.start_after(kSupervisionInterval);
     if (const auto fault = server_ ? server_->get_fault() : std::nullopt) close_server(*fault);
@@ -59,6 +71,7 @@ class StoreProcess {
     }
     if (server_ && control_map_ && control_.is_connected())
       server_->handle_control_map(*control_map_);
+    update_map_address();
     if (server_ && !is_disk_labelled_)
       is_disk_labelled_ = label_disk(kClusterLabel, config_.cluster_id);
     if (server_ && !has_store_label_) has_store_label_ = label_disk(kStoreLabel, config_.node.name);
@@ -156,6 +169,7 @@ class StoreProcess {
   bool is_disk_verified_ = is_disk_labelled_;
   std::optional<DiskVerifier> verifier_;
   std::optional<RebuildCheck> rebuild_check_;
+  MapAddress map_address_{config_};
   StoreMetrics metrics_;
   TimeFiles time_files_;
   control::ControlClient control_;

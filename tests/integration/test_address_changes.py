@@ -1,7 +1,8 @@
-"""Hosts that are planned by their DNS names, and return on other addresses, as containers do."""
+"""Hosts and nodes that return on other addresses, as containers do."""
 
 import contextlib
 import json
+import re
 import shutil
 
 import pytest
@@ -148,12 +149,69 @@ def test_hosts_return_on_other_addresses(tmp_path, ports, are_addresses_exchange
         site.wait_until_core_has_gateways()
 
         if not are_addresses_exchanged:
+            # All of his proxies have moved within one keepalive interval.
+            bob.register_contact()
             complete_call(alice, bob)
             assert sum(count_handshakes(host) for host in site.hosts.values()) == 0
         for host in site.hosts.values():
             assert host.stores[0].get_metric("sigedge_store_records") >= 2
         complete_call(site.start_phone("carol"), site.start_phone("dave"))
         run_sigedge("flow", "revoke", f"sip:carol@{DOMAIN}", "--dir", site.plan)
+
+
+def exchange_addresses(nodes):
+    """Stop `nodes`, and start each with the listening addresses of the next one."""
+    pattern = re.compile(r"(?m)^(?:listen|admin)_address = .*")
+    texts = [node.config_path.read_text() for node in nodes]
+    addresses = [(node.address, node.admin_address) for node in nodes]
+    for index, node in enumerate(nodes):
+        node.kill()
+        next_index = (index + 1) % len(nodes)
+        lines = iter(pattern.findall(texts[next_index]))
+        node.config_path.write_text(pattern.sub(lambda _: next(lines), texts[index]))
+        node.address, node.admin_address = addresses[next_index]
+    for node in nodes:
+        node.restart(wait=False)
+
+
+@pytest.mark.parametrize("role", ["store", "gateway", "proxy"])
+def test_nodes_exchange_the_addresses_in_their_files(start_cluster, role):
+    cluster = start_cluster(gateways=3, distinct_ips=True)
+    nodes = cluster.get_nodes(role)
+    for store in cluster.stores:
+        wait_until((store.data_directory / "map-address").exists, f"{store} has read the map")
+    for _ in range(3):
+        exchange_addresses(nodes)
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.sum_metric("proxy", "sigedge_trunks") == 9, "all trunks", 10)
+        cluster.start_agent()
+    assert not any("in the plan" in warning for warning in cluster.list_warnings())
+
+    exchange_addresses(nodes)
+    cluster.wait_until_healthy()
+    assert sum("in the plan" in warning for warning in cluster.list_warnings()) == 3
+    for action in ("revoke", "restore"):
+        cluster.run_admin_command("flow", action, "alice")
+    cluster.nodes["control:0"].kill()
+    for node in cluster.proxies:
+        node.restart()
+    cluster.start_agent()
+
+
+def test_store_with_an_empty_disk_at_another_address_gets_no_connection(start_cluster, ports):
+    cluster = start_cluster(proxies=1)
+    store, address = cluster.stores[0], ports.allocate_address()
+    store.kill()
+    shutil.rmtree(store.data_directory)
+    text = store.config_path.read_text()
+    store.config_path.write_text(text.replace(f'"{store.address}"', f'"{address}"'))
+    store.restart()
+    with pytest.raises(TimeoutError):
+        wait_until(
+            lambda: cluster.proxies[0].get_metric("sigedge_unreachable_stores") == 0,
+            "the proxy reaches every store",
+            timeout_s=5,
+        )
 
 
 def test_status_does_not_take_another_node_for_a_stopped_one(start_cluster):

@@ -42,6 +42,9 @@ def test_changed_store_address_is_reported_and_corrected_by_add(small_cluster, m
         address = module_ports.allocate_address()
         for path in (store.config_path, cluster.directory / "plan.json"):
             path.write_text(path.read_text().replace(f'"{store.address}"', f'"{address}"'))
+        # Without it, as with an empty disk, the store cannot claim its entry of the map.
+        store.kill()
+        (store.data_directory / "map-address").unlink(missing_ok=True)
         store.restart()
     wait_for_problem(cluster, "proxy:0 refuses handshakes")
     for store in cluster.stores[:2]:
