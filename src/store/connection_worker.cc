@@ -60,8 +60,12 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
     const std::string_view alpn = connection.channel->get_alpn();
-    if (alpn != control::kRecordAlpn && alpn != control::kLegacyFetchAlpn)
+    if (alpn == kStoreAlpn) {
+      // The proxy can have been excluded while this store was stopped.
+      if (connection.role == net::NodeRole::kProxy && !snapshot_.get_value()->knows_exclusions)
+        return remove_connection(connection_id);
       return handle_message(connection_id, connection, message);
+    }
     (*admin_records_)({connection.peer_name, *connection.role}, alpn, message,
                       [this, connection_id, server = std::weak_ptr(admin_records_)](Bytes reply) {
                         if (!server.expired()) post_reply(connection_id, std::move(reply));
@@ -69,13 +73,17 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   };
   const auto on_close = [this, connection_id, &connection](const Error& reason) {
     if (!connection.role) service::log_warning("connection rejected", {{"error", reason}});
-    metrics_.connections.add_value(-1);
-    connections_.erase(connection_id);
+    remove_connection(connection_id);
   };
   connection.channel.emplace(
       thread_.get_loop(), std::move(socket), options_,
       net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_close});
   metrics_.connections.add_value(1);
+}
+
+void ConnectionWorker::remove_connection(ConnectionId connection_id) {
+  metrics_.connections.add_value(-1);
+  connections_.erase(connection_id);
 }
 
 void ConnectionWorker::handle_message(ConnectionId connection_id, const Connection& connection,

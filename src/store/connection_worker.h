@@ -43,6 +43,7 @@ class ConnectionWorker {
   };
 
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
+  void remove_connection(ConnectionId connection_id);
   void handle_message(ConnectionId connection_id, const Connection& connection, ByteView message);
   void split_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
   void submit_queries(std::vector<ReceivedRequest> queries);

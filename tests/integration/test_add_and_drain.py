@@ -92,7 +92,7 @@ def test_unsafe_or_invalid_changes_are_refused(start_cluster):
         (("drain", "store:0", "--lost"), "it is running"),
         (("drain", "control:0"), "it is the only etcd member"),
         (("drain", "proxy:9"), 'node is "proxy:9"'),
-        (("add", "admin"), "expected a proxy, store, gateway or control"),
+        (("add", "admin"), "expected a proxy, store, gateway, listener or control"),
         (("add", "proxy:9"), "expected a planned node or proxy:1"),
     ]:
         assert expected_message in cluster.run_admin_command(*arguments, expected_status=1).stderr

@@ -269,8 +269,6 @@ def test_backup_does_not_restore_the_newest_key_after_its_removal(start_cluster)
         assert "key 2 has been retired or removed" in result.stderr
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved records count as complete")
 def test_store_with_outdated_state_refuses_an_excluded_proxy(start_cluster):
     def is_accepted_by_a_store():
         return cluster.proxies[1].get_metric("sigedge_unreachable_stores") < len(cluster.stores)
@@ -285,4 +283,10 @@ def test_store_with_outdated_state_refuses_an_excluded_proxy(start_cluster):
     store.restart(wait=False)
     with contextlib.suppress(TimeoutError):
         wait_until(is_accepted_by_a_store, f"proxy:1 reaches {store}", timeout_s=20)
+    assert not is_accepted_by_a_store()
+    peers[0].restart()
+    wait_until(
+        lambda: cluster.proxies[0].get_metric("sigedge_unreachable_stores") == 1,
+        "proxy:0 reaches both running stores",
+    )
     assert not is_accepted_by_a_store()
