@@ -433,26 +433,10 @@ def test_register_with_a_long_value_does_not_block_replication(pool, user, prefi
     pool.wait_for_replication()
 
 
-def test_renewal_restores_a_binding_that_an_older_release_renewed(pool, user):
-    response = user.register_contacts(0, "<sip:a@host>")
+def test_register_without_a_submission_is_refused(pool, user):
     request = user.make_register("<sip:a@host>").replace_text("Sigedge-Submission", "Subject")
-    pool.run_transaction(0, request)
-    user.check_hosts("host")
-    pool.cores[0].run_rpc("ul.rm", "location", f"{user.name}@sigedge.test")
-    assert user.renew_contact(0, response) == 200
-
-
-@pytest.mark.parametrize("is_evicted", [False, True])
-def test_renewal_after_one_by_an_older_release_keeps_a_removal(pool, user, is_evicted):
-    response = user.register_contacts(0, "<sip:a@host>")
-    for contact in ["<sip:a@host>"] + ["*"] * (not is_evicted):
-        request = user.make_register(contact).replace_text("Sigedge-Submission", "Subject")
-        assert pool.run_transaction(0, request).status_code == 200
-    hosts = [f"host{number}" for number in range(10 * is_evicted)]
-    for host in hosts:
-        user.register_contacts(0, f"<sip:a@{host}>", device=host)
-    assert user.renew_contact(0, response) == 412
-    user.check_hosts(*hosts)
+    assert pool.run_transaction(0, request).status_code == 403
+    user.check_hosts()
 
 
 def test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart(pool, user):

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import os
 import re
 import signal
@@ -15,6 +16,8 @@ from harness.processes import run_command, run_sigedge
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket
 from harness.waiting import wait_until
+
+submission_numbers = itertools.count()
 
 
 class ContainerNode(CoreNode):
@@ -92,6 +95,9 @@ class CorePool(contextlib.ExitStack):
         path_parameters: str = "",
     ) -> SipMessage:
         token = hashlib.sha256(f"{user} {device}".encode()).hexdigest()[:36]
+        if not any(header.startswith("Sigedge-Submission:") for header in headers):
+            submission = f"{time.time():.6f}.{token[:8]}.{next(submission_numbers)}"
+            headers = [*headers, f"Sigedge-Submission: {submission}"]
         return self.gateway.make_request("REGISTER", f"sip:{user}@{DOMAIN}", [
             f"Contact: {contact}",
             f"Path: <sip:{token}@edge.invalid;lr;ob{path_parameters}>",
