@@ -42,13 +42,15 @@ for an hour, after which each takes its file for a leftover.
 
 ## What the simulator found
 
-The profile `control` found four more in its first 8,000 seeds, in details that the model abstracts:
+The profile `control` found five more in its first 20,000 seeds, in details that the model abstracts:
 
 1. A store with an empty disk and a new time 7 h ahead skipped its peers' records as expired, and then served without them (I11). Release 0.4.0 has that fault too: 0601 says that
    such a store "has no record from an earlier time". It now expires nothing until its time is established, and records raise the lower bound only under an established time.
 2. After a correction, a record from the wrong time "confirmed" the wall clock of the store that had missed it. A new generation now voids the bound.
 3. Stores that had learned of the correction before their own vote counted waited an hour for an established time, if they were half of four.
 4. Between a reply with a proof and its next tick, a store gave its old time the new generation. One seed in 8,000 showed it.
+5. One of five stores counted a majority of votes that were then withdrawn, and stayed alone in its generation for ever. A generation now lasts only as long as its votes
+   until a second store has it. The model had missed this because its convergence check started from proven generations only.
 
 ## Cost
 

@@ -36,7 +36,8 @@ typedef Node {
   byte time;
   byte origin; /* Times are numbered as they start, so a lower one is older. */
   bool is_established;
-  byte generation; /* It and its proof are on a store's disk. */
+  byte generation;
+  byte settled_generation; /* The highest with a proof. It is on a store's disk. */
   bool has_proof;
   byte vote;
   bool has_file;
@@ -46,7 +47,6 @@ typedef Node {
 
 Node nodes[NODE_COUNT];
 byte property;
-byte last_origin = FIRST_ORIGIN;
 byte first_generation;
 byte restart_count;
 bool has_wrong_majority;
@@ -54,6 +54,7 @@ bool has_timed_out;
 
 /* Valid within one step. */
 hidden byte peer, other, best, score, best_score, count, round_index, store, next_generation;
+hidden byte last_origin;
 hidden byte is_first_time_kept, is_correction_kept, is_theft_harmless, has_converged;
 
 #define SELF nodes[self]
@@ -126,13 +127,24 @@ inline send_signatures(source, target) {
   fi;
   if
   :: nodes[target].generation > 0 && nodes[source].generation == nodes[target].generation &&
-     (source != PROXY || nodes[source].has_proof) -> nodes[target].has_proof = true
+     (source != PROXY || nodes[source].has_proof) ->
+    nodes[target].has_proof = true;
+    nodes[target].settled_generation = nodes[target].generation
   :: else
   fi
 }
 
-#define GET_VOTE(n) (nodes[n].vote > nodes[n].generation -> nodes[n].vote : nodes[n].generation)
+inline return_to_settled_generation(node) {
+#ifndef WITHOUT_RULE_2_RETURN
+  nodes[node].generation = nodes[node].settled_generation;
+#endif
+  nodes[node].has_proof = nodes[node].generation == nodes[node].settled_generation && nodes[node].generation
+}
+
+#define GET_VOTE(n) \
+  ((n) == self || nodes[n].vote > nodes[n].generation -> nodes[n].vote : nodes[n].generation)
 #define VOTES_FOR(n, number) (((n) == self || HEARS(n)) && GET_VOTE(n) >= (number))
+#define COUNT_VOTES(number) (VOTES_FOR(0, number) + VOTES_FOR(1, number) + VOTES_FOR(2, number))
 
 inline exchange_generations() {
   for (peer : 0 .. PROXY) {
@@ -142,10 +154,13 @@ inline exchange_generations() {
     :: else
     fi
   }
+  if
+  :: COUNT_VOTES(SELF.generation) < 2 -> return_to_settled_generation(self)
+  :: else
+  fi;
   next_generation = SELF.generation + 1;
   if
-  :: VOTES_FOR(0, next_generation) + VOTES_FOR(1, next_generation) +
-     VOTES_FOR(2, next_generation) >= 2 -> adopt_generation(self, next_generation, false)
+  :: COUNT_VOTES(next_generation) >= 2 -> adopt_generation(self, next_generation, false)
   :: else
   fi
 }
@@ -201,6 +216,10 @@ inline start_from_wall_clocks() {
   }
   if
   :: best != NODE_COUNT ->
+    last_origin = FIRST_ORIGIN;
+    for (peer : 0 .. PROXY) {
+      last_origin = (nodes[peer].origin > last_origin -> nodes[peer].origin : last_origin)
+    }
     last_origin++;
     set_time(self, nodes[best].wall_time, last_origin,
              (SELF.has_file || SELF.vote < SELF.generation))
@@ -316,11 +335,13 @@ inline run_node() {
 inline restart_node(node) {
   printf("node %d restarts with generation %d\n", node, nodes[node].generation);
   set_time(node, NO_TIME, 0, false);
+  return_to_settled_generation(node);
   nodes[node].vote = nodes[node].generation + nodes[node].has_file
 }
 
 inline erase_disk(node) {
   nodes[node].generation = 0;
+  nodes[node].settled_generation = 0;
   nodes[node].has_proof = false;
   nodes[node].was_corrected = false
 }
@@ -354,12 +375,17 @@ inline choose_any_state(node) {
   select (choice : 0 .. 1);
   choice = choice && (node != PROXY || nodes[node].time);
   nodes[node].generation = choice;
+  nodes[node].settled_generation = choice;
   nodes[node].has_proof = choice;
+  /* Store 0 may have counted votes that have been withdrawn since. */
+  if
+  :: node == 0 && !nodes[node].time -> nodes[node].generation++; nodes[node].has_proof = false
+  :: skip
+  fi;
   nodes[node].vote = choice
 }
 
 inline check_convergence() {
-  last_origin = 3;
   select (origin_shift : 0 .. 2);
   for (self : 0 .. PROXY) { choose_any_state(self) }
   if
@@ -409,7 +435,12 @@ active proctype run_cluster() {
     if
     :: property == 2 ->
       first_generation = 1;
-      for (self : 1 .. PROXY) { SELF.generation = 1; SELF.vote = 1; SELF.has_proof = true }
+      for (self : 1 .. PROXY) {
+        SELF.settled_generation = 1;
+        SELF.generation = 1;
+        SELF.vote = 1;
+        SELF.has_proof = true
+      }
     :: skip
     fi;
     self = 0;

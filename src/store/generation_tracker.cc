@@ -18,6 +18,7 @@ GenerationTracker::GenerationTracker(const StoredTime& stored_time, std::string 
       generation_{.number = stored_time.generation,
                   .vote = stored_time.generation + (stored_time.is_correction ? 1 : 0)} {
   add_signatures(stored_time.signatures);
+  settled_ = generation_;
 }
 
 void GenerationTracker::merge_signatures(const TimeGeneration& generation) {
@@ -37,11 +38,20 @@ void GenerationTracker::merge_signatures(const TimeGeneration& generation) {
 void GenerationTracker::count_votes(std::span<const TimeGeneration> peers,
                                     std::size_t majority_size) {
   std::vector<std::uint64_t> values;
-  for (const TimeGeneration& peer : peers) values.push_back(peer.number);
-  adopt_number(find_common_value(values, kProofSize), /*keeps_vote=*/true);
+  for (const TimeGeneration& peer : peers) values.push_back(peer.has_proof ? peer.number : 0);
+  if (const std::uint64_t number = find_common_value(values, kProofSize);
+      number >= generation_.number) {
+    adopt_number(number, /*keeps_vote=*/true);
+    settled_ = generation_;
+  }
   values = {generation_.vote};
   for (const TimeGeneration& peer : peers) values.push_back(std::max(peer.number, peer.vote));
-  adopt_number(find_common_value(values, majority_size), /*keeps_vote=*/false);
+  const std::uint64_t number = find_common_value(values, majority_size);
+  if (number < generation_.number) {
+    settled_.vote = generation_.vote;
+    generation_ = settled_;
+  }
+  adopt_number(number, /*keeps_vote=*/false);
 }
 
 // A generation that came about without this store's vote may be the one that it has to correct.
@@ -61,6 +71,7 @@ void GenerationTracker::add_signatures(const std::vector<StoreSignature>& signat
     if (proof.size() < kProofSize && signature.store_name != own_name_) proof.push_back(signature);
   }
   generation_.has_proof = proof.size() == kProofSize;
+  if (generation_.has_proof) settled_ = generation_;
 }
 
 }  // namespace sigedge::store

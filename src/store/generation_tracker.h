@@ -15,8 +15,9 @@ class GenerationSigner {
                                                const StoreSignature& signature) const = 0;
 };
 
-// A store's generation of cluster time. It only increases: by the votes of a majority of the
-// stores, or to one that two stores have. A store signs only a generation that it has.
+// A store's generation of cluster time. It increases by the votes of a majority of the stores, or
+// to one that two stores have. Until a second store has it too, it lasts only as long as those
+// votes.
 class GenerationTracker {
  public:
   // `signer` must outlive the tracker.
@@ -30,6 +31,8 @@ class GenerationTracker {
   void withdraw_vote() { generation_.vote = std::min(generation_.vote, generation_.number); }
 
   [[nodiscard]] const TimeGeneration& get_generation() const { return generation_; }
+  // The highest that two stores have had. It never decreases.
+  [[nodiscard]] const TimeGeneration& get_settled_generation() const { return settled_; }
   [[nodiscard]] bool is_correcting() const { return generation_.vote > generation_.number; }
 
  private:
@@ -39,6 +42,7 @@ class GenerationTracker {
   std::string own_name_;
   const GenerationSigner& signer_;
   TimeGeneration generation_;
+  TimeGeneration settled_;
 };
 
 }  // namespace sigedge::store

@@ -218,8 +218,8 @@ void StoreClock::set_time(MonotonicTime now, Duration offset, std::optional<Clus
 
 std::optional<StoredTime> StoreClock::update_stored_time(MonotonicTime now) {
   StoredTime next = stored_time_;
-  next.generation = tracker_.get_generation().number;
-  next.signatures = tracker_.get_generation().signatures;
+  next.generation = tracker_.get_settled_generation().number;
+  next.signatures = tracker_.get_settled_generation().signatures;
   next.is_correction &= !is_confirmed_;
   const ClusterTime record_time = records_.find_latest_creation_time();
   ClusterTime past_time =

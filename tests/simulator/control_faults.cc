@@ -10,6 +10,7 @@ void FaultInjector::inject_control_fault() {
                      {"fault: network divided", &FaultInjector::divide_network},
                      {"fault: random links cut", &FaultInjector::cut_random_links},
                      {"fault: restore from a backup", &FaultInjector::restore_backup},
+                     {"fault: etcd", &FaultInjector::stop_etcd},
                      {"fault: store clocks", &FaultInjector::disturb_store_clocks},
                      {"fault: store clocks", &FaultInjector::disturb_store_clocks}});
 }
@@ -45,7 +46,8 @@ void FaultInjector::restart_some_nodes() {
   }
 }
 
-// Does nothing while a correction is in progress. A backup has no `correct-time`.
+// The promises cover the snapshots of one zone's stores, and copied state files of a second.
+// No store is restored while a correction is in progress, and a backup has no `correct-time`.
 void FaultInjector::restore_backup() {
   const auto is_correcting = [](const StoreHardware& hardware) {
     return hardware.disk.state.time.is_correction;
@@ -53,7 +55,19 @@ void FaultInjector::restore_backup() {
   if (std::ranges::any_of(world_.store_hardware, is_correcting)) return;
   lose_disk();
   world_.store_hardware[unreliable_store_.index].disk.state.time.is_correction = false;
+  const std::string& second_zone = world_.get_hosts(Role::kStore)[(unreliable_store_.index + 2) % 3].zone;
+  const bool has_second_zone = random_.generate_bool(30);
+  for (const Role role : {Role::kStore, Role::kProxy, Role::kGateway}) {
+    for (Host& host : world_.get_hosts(role)) {
+      const bool is_restored = role != Role::kStore ? random_.generate_bool(50) : host.zone == unreliable_store_.zone || (has_second_zone && host.zone == second_zone);
+      if (!is_restored || !may_restart(host)) continue;
+      crash_host(host, generate_fault_duration());
+      world_.revocation_plane.restore_backup(host, /*is_snapshot=*/host.zone == unreliable_store_.zone);
+    }
+  }
 }
+
+void FaultInjector::stop_etcd() { world_.revocation_plane.stop_etcd(generate_fault_duration()); }
 
 void FaultInjector::disturb_store_clocks() {
   const ClockHistory history = world_.parameters.clock_history;

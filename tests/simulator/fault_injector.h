@@ -100,6 +100,7 @@ class FaultInjector {
   [[nodiscard]] bool may_restart(const Host& host) const;
   void restart_some_nodes();
   void restore_backup();
+  void stop_etcd();
   void disturb_store_clocks();
 
   // membership_changes.cc

@@ -12,7 +12,7 @@ namespace sigedge::simulator {
 // Every profile checks safety, and progress after its faults have ended.
 enum class Profile : std::uint8_t {
   kChaos,     // Any faults, overlapping.
-  kControl,   // Clocks are wrong, and nodes restart, also from backups.
+  kControl,   // Clocks are wrong, phones are revoked, and nodes restart, also from backups.
   kStore,     // As kChaos, but with frequent reads and writes, and only faults that affect stores.
   kTakeover,  // Proxies or a zone fail under P2's conditions.
   kMembership,  // Nodes are added and drained while a store fails.

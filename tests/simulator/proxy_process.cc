@@ -89,7 +89,7 @@ void ProxyProcess::update_view() {
                         {.key_ring = world_.key_ring,
                          .proxies = proxies,
                          .gateways = gateways,
-                         .revocations = std::make_shared<Revocations>(),
+                         .revocations = world_.revocation_plane.get_view(host_),
                          .partition_map = world_.control_plane.get_partition_map(),
                          .generation = generation_});
 }
@@ -165,6 +165,7 @@ void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
     if (const auto* refusal = std::get_if<proxy::Refusal>(&result)) {
       return send_result({.retry_after = refusal->retry_after});
     }
+    if (std::holds_alternative<FlowDenial>(result)) return send_result({});
     const auto& grant = std::get<FlowGrant>(result);
     world_.store_checker.check_grant(grant.flow_id);
     send_result({grant, secret});

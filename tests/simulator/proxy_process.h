@@ -21,6 +21,7 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
 
   void receive_packet(const Packet& packet);
   void handle_handshake(const Host& phone, const HandshakeCallback& send_result);
+  void establish_flow(const proxy::AuthenticatedPhone& phone, const HandshakeCallback& send_result);
   // Establishes a flow that no phone uses, or reads the record of a granted flow.
   void start_store_operation();
   void update_view() override;
@@ -44,7 +45,6 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   [[nodiscard]] proxy::ControlStatus get_control_status() const override;
 
   proxy::StoreCallbacks make_store_callbacks();
-  void establish_flow(const proxy::AuthenticatedPhone& phone, const HandshakeCallback& send_result);
   Epoch replace_epoch();
   void handle_tick();
 

@@ -35,6 +35,7 @@ void World::start_host(Host& host) {
     if (host.role == Role::kCore) return std::make_unique<CoreProcess>(*this, host);
     return std::make_unique<StoreProcess>(*this, host);
   });
+  revocation_plane.start_node(host);
 }
 
 std::vector<Host*> World::list_active_hosts(Role role) {

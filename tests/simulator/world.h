@@ -10,6 +10,7 @@
 #include "simulator/delay_checker.h"
 #include "simulator/message_checker.h"
 #include "simulator/parameters.h"
+#include "simulator/revocation_plane.h"
 #include "simulator/route_checker.h"
 #include "simulator/simulation.h"
 #include "simulator/store_checker.h"
@@ -72,6 +73,7 @@ struct World {
   StoreChecker store_checker{*this};
 
   ControlPlane control_plane{*this};
+  RevocationPlane revocation_plane{*this};
   AccessNetwork access_network{*this};
   std::deque<Stream> streams;
   std::deque<StoreHardware> store_hardware;  // By host index.

@@ -48,6 +48,21 @@ TEST_F(TimeCorrectionTest, StoreDropsItsTimeWithTheReplyThatProvesIt) {
   EXPECT_FALSE(stores[2].replica->get_snapshot().status.has_cluster_time);
 }
 
+TEST_F(TimeCorrectionTest, GenerationThatNoSecondStoreReachesEndsWithItsVotes) {
+  restart_all_stores(0s);
+  request_correction({0});
+  stores[0].connections.network_side = 1;
+  start_stores({0});
+  const StatusReply status{.time = get_true_time(), .label = {{}, TimeGeneration{.vote = 1}}};
+  stores[0].replica->get_links().handle_reply(now, "store:1", encode_reply({1, now, status}));
+  run_for(1s);
+  ASSERT_EQ(get_label(0).get_generation_number(), 1);
+  stores[0].connections.network_side = 0;
+  run_for(5s);
+  EXPECT_EQ(get_label(0).get_generation_number(), 0);
+  expect_true_time();
+}
+
 TEST_F(TimeCorrectionTest, ProxiesOfRelease040DoNotUndoIt) {
   const TimeLabel old_label = correct_time_without_last_store(-1h);
   start_stores({0, 1});
