@@ -9,6 +9,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 import statistics
 import tempfile
 import time
@@ -136,11 +137,36 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> None:
     print(f"proxy with an empty disk: starts in {measure_start(nodes[0])[0]:.2f} s")
 
 
+def measure_crl(cluster: Cluster, count: int) -> None:
+    authority = cluster.credential_directory / "phone-ca"
+    with (cluster.directory / "index.txt").open("w") as file:
+        for index in range(count):
+            file.write(f"R\t400101000000Z\t250101000000Z\t{2**127 + index:X}\tunknown\t/CN={index}\n")
+    config_path, crl_path = cluster.directory / "ca.cnf", cluster.directory / "phones.crl"
+    config_path.write_text(f"[ca]\ndefault_ca = main\n[main]\ndatabase = {file.name}\n")
+    run_command(
+        "openssl", "ca", "-gencrl", "-config", config_path, "-md", "sha256", "-crldays", 1,
+        "-cert", f"{authority}.crt", "-keyfile", f"{authority}.key", "-out", crl_path,
+    )
+    proxy = cluster.proxies[0]
+    empty_s, empty_bytes = measure_start(proxy)
+    setting = f'phone_crl = "{crl_path}"\nphone_authority ='
+    proxy.config_path.write_text(proxy.config_path.read_text().replace("phone_authority =", setting))
+    start_s, start_bytes = measure_start(proxy)
+    proxy.send_signal(signal.SIGHUP)
+    reload_s = measure_duration_s(lambda: proxy.wait_for_log("credentials reloaded"))
+    print(
+        f"proxy with a CRL: starts in {start_s:.2f} s, against {empty_s:.2f} s; reloads in "
+        f"{reload_s:.2f} s; {(start_bytes - empty_bytes) / count:.0f} bytes per entry"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("count", type=int)
     parser.add_argument("--serials", action="store_true", help="revoke certificates")
     parser.add_argument("--named-records", action="store_true", help="in the format of 0.4.0")
+    parser.add_argument("--crl", action="store_true", help="in tls.phone_crl")
     parser.add_argument("--executable", type=Path, default=SIGEDGE)
     parser.add_argument("--repeats", type=int, default=10)
     arguments = parser.parse_args()
@@ -150,7 +176,10 @@ def main() -> None:
         cluster = Cluster(directory, ports, executable=arguments.executable)
         resources.callback(cluster.close)
         cluster.wait_until_started()
-        run_benchmark(cluster, arguments)
+        if arguments.crl:
+            measure_crl(cluster, arguments.count)
+        else:
+            run_benchmark(cluster, arguments)
 
 
 if __name__ == "__main__":

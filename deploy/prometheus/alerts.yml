@@ -134,6 +134,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
 
+      - alert: SigedgePhoneCrlOutdated
+        expr: (sigedge_phone_crl_expiry_timestamp_seconds > 0) < time()
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an outdated tls.phone_crl, and would not start."
+
       - alert: SigedgeReloadFailed
         expr: sigedge_last_reload_successful == 0
         for: 5m

@@ -211,6 +211,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: sigedge_phone_crl_expiry_timestamp_seconds{instance="a"}
+        values: 600x30
+      - series: sigedge_phone_crl_expiry_timestamp_seconds{instance="b"}
+        values: 6000x30
+      - series: sigedge_phone_crl_expiry_timestamp_seconds{instance="c"}
+        values: 0x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SigedgePhoneCrlOutdated", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - series: sigedge_last_reload_successful{instance="a"}
         values: 0x30
       - series: sigedge_last_reload_successful{instance="b"}

@@ -160,6 +160,8 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
 
   StoreAddressWatch store_address_watch;
   AdminRecordWatch record_watch;
+  std::shared_ptr<const net::CrlFile> phone_crl;
+  net::Task publish_revocations = [] {};
   std::list<MemberWatch> member_watches;
   PartitionMapWatch map_watch{etcd,         shared_mirror, files,
                               record_watch, verifier,      keys.get_partition_map_key()};
@@ -258,11 +260,16 @@ void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
       "sigedge_state_writable", "Whether the node can save its files in state_directory.");
   service::Gauge& map_version = metrics.add_gauge(
       kMapVersionMetric, "Version of the partition map from etcd or state_directory.");
+  service::Gauge& crl_expiry =
+      metrics.add_gauge("sigedge_phone_crl_expiry_timestamp_seconds",
+                        "Unix time at which tls.phone_crl becomes outdated, or 0 without one.");
   metrics.add_scrape_hook([&, weak_state = std::weak_ptr(state_)] {
     const auto state = weak_state.lock();
     connected.set_value(state && state->etcd.is_connected());
     if (!state) return;
     digest.set_value(state->record_watch.get_saved_digest());
+    if (state->phone_crl)
+      crl_expiry.set_value(state->phone_crl->next_update.time_since_epoch() / 1s);
     writable.set_value(state->files.is_writable());
     const PartitionMap* const map = state->map_watch.find_latest_map();
     map_version.set_value(map != nullptr ? map->version : 0);
@@ -283,13 +290,29 @@ void ControlClient::watch_listeners(ViewCallback<std::vector<ListenerMember>> ca
 }
 
 void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
-  const auto publish_view = [&state = *state_, callback = std::move(callback)] {
+  state_->publish_revocations = [&state = *state_, callback = std::move(callback)] {
     if (!state.record_watch.is_current() && state.faces_phones()) return;
-    state.post_callback(callback, std::make_shared<const Revocations>(
-                                      state.record_watch.get_records().get_revocations()));
+    const auto view =
+        std::make_shared<Revocations>(state.record_watch.get_records().get_revocations());
+    if (state.phone_crl) view->crl_ids = {state.phone_crl, &state.phone_crl->revoked_ids};
+    state.post_callback(callback, view);
   };
-  state_->record_watch.subscribe(publish_view);
-  publish_view();
+  state_->record_watch.subscribe(state_->publish_revocations);
+  state_->publish_revocations();
+}
+
+void ControlClient::set_phone_crl(std::shared_ptr<const net::CrlFile> crl) {
+  state_->phone_crl = std::move(crl);
+  if (state_->phone_crl) state_->publish_revocations();
+}
+
+Result<> ControlClient::reload_phone_crl(const std::string& path,
+                                         const std::string& authority_path) {
+  auto crl =
+      net::CrlFile::load(path, authority_path, net::read_wall_time(), state_->phone_crl.get());
+  if (!crl) return crl.error();
+  set_phone_crl(*std::move(crl));
+  return {};
 }
 
 void ControlClient::watch_partition_map(ViewCallback<PartitionMap> callback) {

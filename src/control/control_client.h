@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/records.h"
+#include "net/crl.h"
 #include "net/event_loop.h"
 #include "protocol/partition_map.h"
 #include "service/metrics.h"
@@ -71,6 +72,10 @@ class ControlClient {
   // These two views never go back to an older state. Revocations come from commands and the stores,
   // not from etcd. Except on a gateway, their first view waits until they are current.
   void watch_revocations(ViewCallback<Revocations> callback);
+  // The views of revocations also have `crl`, which may be null.
+  void set_phone_crl(std::shared_ptr<const net::CrlFile> crl);
+  // As net::CrlFile::load(). An error changes nothing.
+  Result<> reload_phone_crl(const std::string& path, const std::string& authority_path);
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);
 

@@ -1,6 +1,7 @@
 #include "listener/config.h"
 
 #include "listener/tls_handshake.h"
+#include "net/clock.h"
 #include "protocol/listener_endpoint.h"
 #include "service/cpu_count.h"
 
@@ -54,6 +55,7 @@ void read_limits(const ConfigValue& table, ListenerConfig& config) {
 void read_client_certificate(const ConfigValue& table, ListenerConfig& config) {
   config.client_tls = config.node.tls;
   config.client_tls.authority = table["phone_authority"].read_path();
+  config.phone_crl_path = table["phone_crl"].read_path("");
   if (table["public_certificate"].is_present() || table["public_key"].is_present()) {
     config.client_tls.certificate = table["public_certificate"].read_path();
     config.client_tls.key = table["public_key"].read_path();
@@ -98,6 +100,10 @@ Result<ListenerConfig> load_listener_config(const std::string& path) {
   if (const auto context = TlsServerContext::load(config.client_tls); !context) {
     return context.error();
   }
+  const auto crl = net::CrlFile::load(config.phone_crl_path, config.client_tls.authority,
+                                      net::read_wall_time(), nullptr);
+  if (!crl) return crl.error();
+  config.phone_crl = *crl;
   return config;
 }
 

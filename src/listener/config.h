@@ -6,6 +6,7 @@
 
 #include "listener/admission.h"
 #include "listener/router.h"
+#include "net/crl.h"
 #include "service/node_config.h"
 
 namespace sigedge::listener {
@@ -28,7 +29,9 @@ struct ListenerConfig {
   service::NodeConfig node;
   std::uint32_t worker_count = 1;
   std::vector<PortConfig> ports;
-  net::TlsFiles client_tls;  // Presented to clients; its authority issues their certificates.
+  net::TlsFiles client_tls;    // Presented to clients; its authority issues their certificates.
+  std::string phone_crl_path;  // May be empty.
+  std::shared_ptr<const net::CrlFile> phone_crl;  // As of the start.
   bool admits_password_clients = false;
   std::vector<std::string> allowed_origins;
   std::vector<IpPrefix> load_balancers;  // Their connections start with a PROXY header.

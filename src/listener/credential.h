@@ -20,8 +20,9 @@ struct Credential {
   // The rest is set only for a certificate.
   std::string identity;
   std::uint32_t certificate_tag = 0;
-  std::uint64_t authority_hash = 0;  // Of the trust anchor's public key.
-  ClusterTime expires_at;            // The earliest in the chain.
+  std::vector<std::uint64_t> chain_ids;  // As in net::CertificateInfo.
+  std::uint64_t authority_hash = 0;      // Of the trust anchor's public key.
+  ClusterTime expires_at;                // The earliest in the chain.
 };
 
 // The application data of a session ticket.

@@ -52,6 +52,7 @@ class ListenerProcess {
                                             config.worker_count});
     control_.watch_gateways(make_view_callback(gateways_));
     control_.watch_listeners(make_view_callback(listeners_));
+    control_.set_phone_crl(config.phone_crl);
     control_.watch_revocations(make_view_callback(revocations_));
     control_.watch_drain_request([&node] { node.start_drain(); });
     publish_view();
@@ -103,8 +104,10 @@ class ListenerProcess {
     if ((*context)->get_expiry_time() < net::read_wall_time()) {
       return make_error("cannot load {}: certificate has expired", config_.client_tls.certificate);
     }
-    tls_context_ = *std::move(context);
-    return {};
+    Result<> result =
+        control_.reload_phone_crl(config_.phone_crl_path, config_.client_tls.authority);
+    if (result) tls_context_ = *std::move(context);
+    return result;
   }
 
   // No client is admitted before the revocations are known.

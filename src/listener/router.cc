@@ -116,7 +116,8 @@ Result<> Router::check_credential(MonotonicTime now, const Credential& credentia
     return make_error("certificate of {} has expired", credential.identity);
   }
   if (revocations_->is_revoked(credential.identity, credential.authenticated_at,
-                               credential.certificate_tag)) {
+                               credential.certificate_tag) ||
+      revocations_->is_in_crl(credential.chain_ids)) {
     return make_error("{} is revoked", credential.identity);
   }
   return {};

@@ -59,6 +59,7 @@ Result<Credential> verify_certificate(const HandshakeOptions& options, X509_STOR
       .authenticated_at = options.now,
       .identity = peer->identity,
       .certificate_tag = make_certificate_tag(peer->serial),
+      .chain_ids = peer->chain_ids,
       .authority_hash = hash_authority(*sk_X509_value(chain, sk_X509_num(chain) - 1)),
       .expires_at = peer->not_after};
   if (const Result<> checked = options.check_credential(credential); !checked) {

@@ -13,6 +13,7 @@
 #include "base/phone_uri.h"
 #include "base/quote.h"
 #include "crypto/openssl_pointer.h"
+#include "net/tls_credentials.h"
 
 namespace sigedge::net {
 namespace {
@@ -56,12 +57,6 @@ std::string remove_leading_zeros(const std::string& digits) {
   return digits.substr(std::min(digits.find_first_not_of('0'), digits.size() - 1));
 }
 
-std::string read_serial_number(const X509& certificate) {
-  const ASN1_INTEGER* const serial = X509_get0_serialNumber(&certificate);
-  const ByteView magnitude(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial));
-  return remove_leading_zeros(absl::AsciiStrToUpper("0" + encode_hex(magnitude)));
-}
-
 bool is_node_uri(const std::string& uri) { return absl::StartsWithIgnoreCase(uri, kNodeUriPrefix); }
 
 }  // namespace
@@ -100,16 +95,29 @@ std::string normalize_pem(std::string_view pem) {
   return text;
 }
 
+std::string format_serial_number(const ASN1_INTEGER& serial) {
+  const ByteView magnitude(ASN1_STRING_get0_data(&serial), ASN1_STRING_length(&serial));
+  return remove_leading_zeros(absl::AsciiStrToUpper("0" + encode_hex(magnitude)));
+}
+
+std::uint32_t hash_issuer_name(const X509_NAME& name) {
+  return X509_NAME_hash_ex(&name, nullptr, nullptr, nullptr);
+}
+
+ClusterTime convert_asn1_time(const ASN1_TIME& time) {
+  std::tm fields{};
+  if (ASN1_TIME_to_tm(&time, &fields) != 1) return {};
+  return ClusterTime(std::chrono::seconds(timegm(&fields)));
+}
+
 ClusterTime read_expiry_time(const X509& certificate) {
-  std::tm time{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
-  return ClusterTime(std::chrono::seconds(timegm(&time)));
+  return convert_asn1_time(*X509_get0_notAfter(&certificate));
 }
 
 Result<CertificateInfo> read_certificate_info(const X509& certificate) {
   CertificateInfo info{.dns_names = read_alternative_names(certificate, GEN_DNS),
                        .not_after = read_expiry_time(certificate),
-                       .serial = read_serial_number(certificate)};
+                       .serial = format_serial_number(*X509_get0_serialNumber(&certificate))};
   const std::vector<std::string> uris = read_alternative_names(certificate, GEN_URI);
   if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
     const std::string_view path = std::string_view{*uri}.substr(std::strlen(kNodeUriPrefix));

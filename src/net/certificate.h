@@ -34,6 +34,8 @@ struct CertificateInfo {
   std::vector<std::string> dns_names;
   ClusterTime not_after;  // Unix time.
   std::string serial;     // Upper-case hexadecimal without leading zeros.
+  // For a verified peer: the CertificateId of it and of each intermediate.
+  std::vector<std::uint64_t> chain_ids;
 };
 
 // Returns a serial number in the form of CertificateInfo. `text` is hexadecimal, and may have

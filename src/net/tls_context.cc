@@ -8,8 +8,6 @@
 namespace sigedge::net {
 namespace {
 
-using CertificatePointer = OpensslPointer<X509, X509_free>;
-
 OpensslPointer<BIO, BIO_free> open_pem(std::string_view pem) {
   const std::string text = normalize_pem(pem);
   OpensslPointer<BIO, BIO_free> input(BIO_new(BIO_s_secmem()));
@@ -20,26 +18,6 @@ OpensslPointer<BIO, BIO_free> open_pem(std::string_view pem) {
 // Replaces OpenSSL's prompt on the terminal.
 int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*argument*/) {
   return -1;
-}
-
-Result<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
-                                                           const std::string& name) {
-  const auto input = open_pem(pem);
-  std::vector<CertificatePointer> certificates;
-  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, refuse_passphrase, nullptr)) {
-    certificates.push_back(CertificatePointer(certificate));
-  }
-  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
-  const std::string cause = take_openssl_error();
-  if (!is_at_end) {
-    return make_error("cannot load {}: certificate {} is malformed: {}", name,
-                      certificates.size() + 1, cause);
-  }
-  if (certificates.empty()) {
-    return make_error("cannot load {}: no certificate found, expected PEM (BEGIN CERTIFICATE)",
-                      name);
-  }
-  return certificates;
 }
 
 Result<PrivateKeyPointer> parse_private_key(std::string_view pem, const std::string& name) {
@@ -80,6 +58,26 @@ OpensslPointer<SSL_CTX, SSL_CTX_free> create_native_context() {
 }
 
 }  // namespace
+
+Result<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
+                                                           const std::string& name) {
+  const auto input = open_pem(pem);
+  std::vector<CertificatePointer> certificates;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, refuse_passphrase, nullptr)) {
+    certificates.push_back(CertificatePointer(certificate));
+  }
+  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  const std::string cause = take_openssl_error();
+  if (!is_at_end) {
+    return make_error("cannot load {}: certificate {} is malformed: {}", name,
+                      certificates.size() + 1, cause);
+  }
+  if (certificates.empty()) {
+    return make_error("cannot load {}: no certificate found, expected PEM (BEGIN CERTIFICATE)",
+                      name);
+  }
+  return certificates;
+}
 
 std::string take_openssl_error() {
   const char* const reason = ERR_reason_error_string(ERR_peek_error());

@@ -9,6 +9,7 @@
 
 namespace sigedge::net {
 
+using CertificatePointer = OpensslPointer<X509, X509_free>;
 using PrivateKeyPointer = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
 
 struct TlsContext::Credentials {
@@ -30,6 +31,14 @@ struct TlsContext::Credentials {
   Digest authority_digest{};  // Of the PEM text.
   std::set<std::string> excluded_names;
 };
+
+// `name` identifies `pem` in errors.
+Result<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
+                                                           const std::string& name);
+// In the forms of CertificateInfo and make_certificate_id().
+std::string format_serial_number(const ASN1_INTEGER& serial);
+std::uint32_t hash_issuer_name(const X509_NAME& name);
+ClusterTime convert_asn1_time(const ASN1_TIME& time);
 
 // Installs the callbacks that apply each session's TlsSessionOptions.
 void install_session_callbacks(SSL_CTX& native_context);

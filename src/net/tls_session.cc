@@ -7,6 +7,7 @@
 #include <exception>
 
 #include "base/byte_io.h"
+#include "crypto/certificate_tag.h"
 #include "net/buffer.h"
 #include "net/memory_bio.h"
 #include "net/tls_credentials.h"
@@ -169,6 +170,10 @@ Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptio
   const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
   for (int index = 1; index < sk_X509_num(chain); ++index) {
     peer->not_after = std::min(peer->not_after, read_expiry_time(*sk_X509_value(chain, index)));
+    const X509& issued = *sk_X509_value(chain, index - 1);
+    peer->chain_ids.push_back(
+        make_certificate_id(hash_issuer_name(*X509_get_issuer_name(&issued)),
+                            format_serial_number(*X509_get0_serialNumber(&issued))));
   }
   return peer;
 }

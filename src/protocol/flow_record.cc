@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/aead.h"
+#include "crypto/certificate_tag.h"
 #include "protocol/limits.h"
 
 namespace sigedge {
@@ -29,19 +30,20 @@ auto make_associated_data(const SealedRecord& sealed) {
   return associated_data;
 }
 
-// Release 0.1.0 ignores these 12 bytes. It writes an epoch, whose generation is never 0.
+// In a record of release 0.1.0, these 12 bytes are an epoch, which starts with a small generation.
 void write_certificate_fields(ByteWriter& writer, const FlowRecord& record) {
-  writer.write_u32(0);
+  writer.write_u32(record.issuer_tag);
   writer.write_u32(
       std::min<std::int64_t>(record.certificate_expires_at.time_since_epoch() / 1s, UINT32_MAX));
   writer.write_u32(record.certificate_tag);
 }
 
 void read_certificate_fields(ByteReader& reader, FlowRecord& record) {
-  const std::uint32_t generation = reader.read_u32();
+  const std::uint32_t issuer_tag = reader.read_u32();
   const std::chrono::seconds expiry_time(reader.read_u32());
   const std::uint32_t tag = reader.read_u32();
-  if (generation != 0) return;
+  if (issuer_tag != 0 && (issuer_tag & kIssuerTagMarker) == 0) return;
+  record.issuer_tag = issuer_tag;
   record.certificate_expires_at = ClusterTime(expiry_time);
   record.certificate_tag = tag;
 }

@@ -22,6 +22,7 @@ struct FlowRecord {
   // Both are zero in a record that release 0.1.0 wrote.
   ClusterTime certificate_expires_at;  // In whole seconds.
   std::uint32_t certificate_tag = 0;   // From make_certificate_tag().
+  std::uint32_t issuer_tag = 0;        // Of its CertificateId, if the granting proxy had a CRL.
   KeyId key_id = 0;                    // Set by open_record(): the cluster key that sealed it.
 };
 

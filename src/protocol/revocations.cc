@@ -2,16 +2,9 @@
 
 #include <algorithm>
 
-#include "base/byte_io.h"
-#include "crypto/hash.h"
 #include "protocol/revocation_batch.h"
 
 namespace sigedge {
-
-std::uint32_t make_certificate_tag(std::string_view serial) {
-  const Digest digest = compute_sha256({to_byte_view(serial)});
-  return ByteReader(digest).read_u32() | 1;
-}
 
 bool IdentityRevocations::is_revoked(std::optional<ClusterTime> flow_created_at,
                                      std::optional<std::uint32_t> certificate_tag) const {
@@ -38,6 +31,17 @@ IdentityRevocations Revocations::find_identity_digest(ByteView prefix) const {
     }
   }
   return revocations;
+}
+
+bool Revocations::is_in_crl(std::uint32_t certificate_tag, std::uint32_t issuer_tag) const {
+  if (!crl_ids) return false;
+  const CertificateId id = CertificateId{certificate_tag} << 32 | issuer_tag;
+  const auto listed = std::ranges::lower_bound(*crl_ids, id);
+  return listed != crl_ids->end() && (issuer_tag == 0 ? *listed >> 32 == id >> 32 : *listed == id);
+}
+
+bool Revocations::is_in_crl(std::span<const CertificateId> chain_ids) const {
+  return std::ranges::any_of(chain_ids, [&](CertificateId id) { return is_in_crl(id >> 32, id); });
 }
 
 }  // namespace sigedge

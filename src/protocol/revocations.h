@@ -5,14 +5,12 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "crypto/certificate_tag.h"
 #include "protocol/identity.h"
 
 namespace sigedge {
 
 class RevocationBatch;
-
-// Returns the nonzero hash by which a flow remembers its certificate's serial number.
-std::uint32_t make_certificate_tag(std::string_view serial);
 
 // What is revoked of one identity.
 struct IdentityRevocations {
@@ -47,10 +45,14 @@ struct Revocations {
                                             const std::string& serial) const {
     return find_identity(identity).serials.contains(serial);
   }
+  // Whether the node's CRL has the certificate. An `issuer_tag` of 0 matches any.
+  [[nodiscard]] bool is_in_crl(std::uint32_t certificate_tag, std::uint32_t issuer_tag) const;
+  [[nodiscard]] bool is_in_crl(std::span<const CertificateId> chain_ids) const;
 
   // A bucket has one batch, except after concurrent commands or with records of earlier releases.
   std::array<Bucket, 256> buckets;
-  std::uint64_t digest = 0;  // The sum of the batches' IDs.
+  std::uint64_t digest = 0;                                   // The sum of the batches' IDs.
+  std::shared_ptr<const std::vector<CertificateId>> crl_ids;  // Sorted. Null without a CRL.
 };
 
 }  // namespace sigedge

@@ -1,5 +1,6 @@
 #include "proxy/config.h"
 
+#include "net/clock.h"
 #include "net/own_certificate.h"
 #include "protocol/limits.h"
 #include "service/config_reader.h"
@@ -86,6 +87,7 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
         read_advertised_addresses(root["advertised_addresses"], config.listen_address);
     config.phone_tls = config.node.tls;
     config.phone_tls.authority = root["tls"]["phone_authority"].read_path();
+    config.phone_crl_path = root["tls"]["phone_crl"].read_path("");
 
     config.worker.proxy_name = config.node.name;
     config.worker.zone = config.node.zone;
@@ -108,6 +110,10 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
   const auto context = net::TlsContext::load(config.phone_tls);
   result = context ? check_service_name(config, **context) : context.error();
   if (!result) return result.error();
+  const auto crl = net::CrlFile::load(config.phone_crl_path, config.phone_tls.authority,
+                                      net::read_wall_time(), nullptr);
+  if (!crl) return crl.error();
+  config.phone_crl = *crl;
   return config;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/crl.h"
 #include "proxy/handshake_options.h"
 #include "proxy/worker_types.h"
 #include "service/node_config.h"
@@ -15,7 +16,9 @@ struct ProxyConfig {
   SocketAddress listen_address;  // UDP for datagrams; TCP for handshakes and datagram streams.
   std::vector<SocketAddress> advertised_addresses;
   std::string service_name;
-  net::TlsFiles phone_tls;  // Presented to phones; its authority issues their certificates.
+  net::TlsFiles phone_tls;     // Presented to phones; its authority issues their certificates.
+  std::string phone_crl_path;  // May be empty.
+  std::shared_ptr<const net::CrlFile> phone_crl;  // As of the start.
   // How long a busy worker lets datagrams accumulate, so that they share a wake-up.
   Duration batch_interval = 400us;
   int socket_buffer_size = 64 << 20;

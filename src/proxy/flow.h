@@ -68,6 +68,7 @@ struct Flow {
   mutable TrafficKeys keys;  // A cache (journal/0174-cheaper-packets.md).
   EndpointId endpoint;
   std::uint32_t certificate_tag = 0;
+  std::uint32_t issuer_tag = 0;
   CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
@@ -90,8 +91,8 @@ struct Flow {
   KeyId key_id = 0;  // Of the cluster key that sealed its record.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 7> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 208, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 216, "a proxy has two flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

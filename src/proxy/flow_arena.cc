@@ -20,6 +20,7 @@ FlowHandle FlowArena::create_flow(const FlowRecord& record) {
   flow.key_id = record.key_id;
   flow.secret = record.secret;
   flow.certificate_tag = record.certificate_tag;
+  flow.issuer_tag = record.issuer_tag;
   flow.certificate_expires_at =
       std::chrono::time_point_cast<Seconds32>(record.certificate_expires_at);
   flow.identity_size =

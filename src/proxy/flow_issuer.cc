@@ -21,7 +21,8 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                                    const SecretExporter& export_secret) {
   if (!validate_identity(phone.identity)) return FlowDenial::kInvalidIdentity;
   if (view.revocations->is_revoked(phone.identity, now) ||
-      view.revocations->is_certificate_revoked(phone.identity, phone.certificate_serial)) {
+      view.revocations->is_certificate_revoked(phone.identity, phone.certificate_serial) ||
+      view.revocations->is_in_crl(phone.chain_ids)) {
     return FlowDenial::kRevoked;
   }
   // The chain expired after it was verified. The retry gets the TLS alert that says so.
@@ -41,7 +42,11 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
       .created_at = now,
       .expires_at = std::min(now + options_.flow_lifetime, phone.certificate_expires_at),
       .certificate_expires_at = phone.certificate_expires_at,
-      .certificate_tag = make_certificate_tag(phone.certificate_serial)};
+      .certificate_tag = make_certificate_tag(phone.certificate_serial),
+      // A proxy of release 0.4.0 reads no certificate field from a record that has this one.
+      .issuer_tag = view.revocations->crl_ids && !phone.chain_ids.empty()
+                        ? static_cast<std::uint32_t>(phone.chain_ids.front())
+                        : 0};
 
   FlowGrant grant{.flow_id = flow_id,
                   .issued_at = now,

@@ -36,6 +36,7 @@ struct AuthenticatedPhone {
   IpAddress ip;
   ClusterTime certificate_expires_at = ClusterTime::max();  // The earliest in its chain.
   std::string certificate_serial;
+  std::vector<CertificateId> chain_ids;  // As in net::CertificateInfo.
 };
 
 // `grant` may be sent only after a store quorum has acknowledged `record` (P1); see FlowGranter.

@@ -305,7 +305,8 @@ class HandshakeService::State {
                                    .instance = request->instance,
                                    .ip = connection.peer.ip,
                                    .certificate_expires_at = session.get_peer().not_after,
-                                   .certificate_serial = session.get_peer().serial};
+                                   .certificate_serial = session.get_peer().serial,
+                                   .chain_ids = session.get_peer().chain_ids};
     const auto export_secret = [&](const FlowId& flow_id) {
       SecretKey secret;
       session.export_keying_material(kExporterLabel, make_exporter_context(flow_id),

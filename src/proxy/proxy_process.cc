@@ -43,6 +43,7 @@ class ProxyProcess final : private ProxyEnvironment {
     });
     control_.watch_proxies(make_view_callback(inputs_.proxies));
     control_.watch_gateways(make_view_callback(inputs_.gateways));
+    control_.set_phone_crl(config.phone_crl);
     control_.watch_revocations(make_view_callback(inputs_.revocations));
     control_.watch_partition_map(make_view_callback(inputs_.partition_map));
     control_.watch_drain_request([&node] { node.start_drain(); });
@@ -59,7 +60,10 @@ class ProxyProcess final : private ProxyEnvironment {
 
   Result<> reload_phone_tls_context() {
     return phone_tls_context_->reload([this](const net::TlsContext& candidate) {
-      return check_service_name(config_, candidate);
+      const Result<> checked = check_service_name(config_, candidate);
+      return checked
+                 ? control_.reload_phone_crl(config_.phone_crl_path, config_.phone_tls.authority)
+                 : checked;
     });
   }
 

@@ -264,7 +264,8 @@ std::optional<DropReason> Worker::check_validity(Flow& flow) const {
   if (flow.revocation_number != revocation_number_) {
     flow.revocation_number = revocation_number_;
     flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.get_creation_time(),
-                                                    flow.certificate_tag);
+                                                    flow.certificate_tag) ||
+                      view_.revocations->is_in_crl(flow.certificate_tag, flow.issuer_tag);
     flow.key_state = view_.key_ring->get_key_state(flow.key_id);
   }
   if (flow.is_revoked || flow.key_state == KeyState::kRemoved) return DropReason::kRevoked;
