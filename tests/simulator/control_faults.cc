@@ -55,14 +55,22 @@ void FaultInjector::restore_backup() {
   if (std::ranges::any_of(world_.store_hardware, is_correcting)) return;
   lose_disk();
   world_.store_hardware[unreliable_store_.index].disk.state.time.is_correction = false;
-  const std::string& second_zone = world_.get_hosts(Role::kStore)[(unreliable_store_.index + 2) % 3].zone;
-  const bool has_second_zone = random_.generate_bool(30);
+  const std::string& second_zone =
+      world_.get_hosts(Role::kStore)[(unreliable_store_.index + 2) % 3].zone;
+  // Any process that keeps running spreads its records again, so half of the restores end them all.
+  const bool is_site_outage = random_.generate_bool(50);
+  if (is_site_outage && random_.generate_bool(70))
+    world_.revocation_plane.stop_etcd(get_remaining_time());
   for (const Role role : {Role::kStore, Role::kProxy, Role::kGateway}) {
     for (Host& host : world_.get_hosts(role)) {
-      const bool is_restored = role != Role::kStore ? random_.generate_bool(50) : host.zone == unreliable_store_.zone || (has_second_zone && host.zone == second_zone);
-      if (!is_restored || !may_restart(host)) continue;
-      crash_host(host, generate_fault_duration());
-      world_.revocation_plane.restore_backup(host, /*is_snapshot=*/host.zone == unreliable_store_.zone);
+      if (!may_restart(host) || !(is_site_outage || random_.generate_bool(30))) continue;
+      const bool is_snapshot = host.zone == unreliable_store_.zone;
+      if (role == Role::kStore && !is_snapshot && host.zone != second_zone) {
+        isolate_host(host, kRoles, std::min<Duration>(10s, get_remaining_time()));
+      }
+      crash_host(host, generate_fault_duration() / 4);
+      if (role != Role::kStore || is_snapshot || host.zone == second_zone)
+        world_.revocation_plane.restore_backup(host, is_snapshot);
     }
   }
 }
