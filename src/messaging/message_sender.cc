@@ -130,6 +130,9 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
     rtt = now - *message->first_sent_at;
   }
   add_retransmission_credit(peers_.at(peer));
+  peers_.at(peer).window.record_ack(
+      now, {count_fragments(message->content), now - *message->first_sent_at,
+            now - message->last_sent_at});
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
   finish_message(*message, SendOutcome::kAcknowledged);
   return rtt;
@@ -253,6 +256,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
       absl::c_linear_search(message.current_proxies, message.repair_proxy)) {
     message.repair_state = RepairState::kSent;
     message.sampled_proxies.clear();
+    message.last_sent_at = now;
     ++retransmission_count_;
     ++message.forwarded_copy_count;
     set_timer(message,
@@ -281,11 +285,14 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     message.tried_proxies = message.current_proxies;
   }
   remove_current_proxies(message);
+  if (message.window_state == WindowState::kInFlight) leave_window(message);
 
   const PeerRoutes routes = link_.get_routes(now, message.peer);
   if (message.first_sent_at && !routes.proxies.empty()) {
+    if (!try_enter_window(now, message)) return;
     if (!admit_retransmission(now, message) ||
         !link_.admit_retransmission(now, message.peer, message.timeout_count, age >= kBackoffAge)) {
+      leave_window(message);
       return set_timer(message, now + kPollInterval);
     }
     ++message.timeout_count;
@@ -312,6 +319,38 @@ bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage
   return true;
 }
 
+bool MessageSender::try_enter_window(MonotonicTime now, PendingMessage& message) {
+  PeerMessages& peer = peers_.at(message.peer);
+  if (message.window_state == WindowState::kOutside && !peer.window.is_full()) {
+    peer.window.add_fragments(count_fragments(message.content));
+  } else if (message.window_state <= WindowState::kWaiting) {
+    peer.waiting_times.try_emplace({message.priority, message.expires_at, message.number}, now);
+    message.window_state = WindowState::kWaiting;
+    message.has_waited = true;
+    set_timer(message, message.expires_at);
+    return false;
+  }
+  message.window_state = WindowState::kInFlight;
+  return true;
+}
+
+void MessageSender::leave_window(PendingMessage& message) {
+  PeerMessages& peer = peers_.at(message.peer);
+  if (message.window_state == WindowState::kWaiting) {
+    peer.waiting_times.erase({message.priority, message.expires_at, message.number});
+  } else if (message.window_state != WindowState::kOutside) {
+    peer.window.remove_fragments(count_fragments(message.content));
+  }
+  message.window_state = WindowState::kOutside;
+  while (!peer.waiting_times.empty() && !peer.window.is_full()) {
+    const auto entry = peer.waiting_times.extract(peer.waiting_times.begin());
+    PendingMessage& released = peer.messages.at(std::get<2>(entry.key()));
+    released.window_state = WindowState::kReleased;
+    peer.window.add_fragments(count_fragments(released.content));
+    set_timer(released, entry.mapped());
+  }
+}
+
 void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
                                      const PeerRoutes& routes) {
   if (try_next_routes(now, message, routes)) return;
@@ -322,6 +361,7 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
     message.may_reuse_routes = false;
     if (try_next_routes(now, message, routes)) return;
   }
+  leave_window(message);
   set_timer(message, now + kPollInterval);
 }
 
@@ -335,10 +375,13 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
     first_proxy = find_untried_route(routes, count_eligible_routes(routes, message.timeout_count),
                                      tried_proxies);
     if (!first_proxy) return false;
+    if (!try_enter_window(now, message)) return true;
+    message.last_sent_at = now;
     tried_proxies.push_back(*first_proxy);
   }
   std::optional<ProxyId> second_proxy;
-  if (routes.is_redundant && message.current_proxies.size() < 2 && !message.has_timed_out) {
+  if (routes.is_redundant && message.current_proxies.size() < 2 && !message.has_timed_out &&
+      !message.has_waited) {
     const PeerMessages& peer = peers_.at(message.peer);
     if (!is_congested(peer.timed_out_count, peer.messages.size())) {
       second_proxy =
@@ -429,6 +472,7 @@ void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome)
   const std::uint64_t number = message.number;
   available_bytes_ += message.content.size() + kPendingMessageOverhead;
   timers_.erase({message.timeout_at, number});
+  leave_window(message);
   release_successor(message);
   link_.complete_send(message.peer, number, outcome, std::move(message.content));
 

@@ -3,9 +3,11 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "base/hash_map.h"
 #include "base/result.h"
+#include "messaging/congestion_window.h"
 #include "messaging/message_types.h"
 #include "messaging/rtt_estimator.h"
 #include "protocol/frames.h"
@@ -81,7 +83,8 @@ class SenderLink {
 
 // Fragments messages and retransmits them until they are acknowledged or expire. A message starts
 // on two routes at once, so the failure of one costs no time. Each retransmission uses the best
-// route that the message has not tried, and only the first timeout is short. Not thread-safe.
+// route that the message has not tried, and only the first timeout is short. Beyond a peer's
+// CongestionWindow, messages wait, by priority and then by deadline. Not thread-safe.
 class MessageSender {
  public:
   // The approximate memory of a pending message besides its content.
@@ -136,6 +139,13 @@ class MessageSender {
   // A repair resends the fragments that a partial acknowledgement reported missing.
   enum class RepairState : std::uint8_t { kNone, kScheduled, kSent };
 
+  enum class WindowState : std::uint8_t {
+    kOutside,
+    kWaiting,
+    kReleased,  // It counts as in flight, and its timer is due.
+    kInFlight,
+  };
+
   struct PendingMessage {
     EndpointId peer;
     std::uint64_t number = 0;
@@ -147,6 +157,7 @@ class MessageSender {
 
     // Set by the first transmission.
     std::optional<MonotonicTime> first_sent_at;
+    MonotonicTime last_sent_at;
     ClusterTime deadline;
     std::optional<GatewayId> gateway_id;
     ProxyIdList sampled_proxies;  // Those that it used, and no later one did.
@@ -157,7 +168,9 @@ class MessageSender {
     int timeout_count = 0;         // Of the timeouts that led to a retransmission.
     ProxyId repair_proxy{};
     RepairState repair_state = RepairState::kNone;  // Of the current transmission.
+    WindowState window_state = WindowState::kOutside;
     MessagePriority priority{};
+    bool has_waited = false;
     bool awaits_flow = false;
     bool awaits_predecessor = false;
     bool fails_fast = false;
@@ -174,6 +187,10 @@ class MessageSender {
     // index, and builds it.
     std::optional<std::set<std::pair<ProxyId, std::uint64_t>>> copies;
     std::set<std::pair<std::uint64_t, std::uint64_t>> ordered_messages;  // Ordering key and number.
+    CongestionWindow window;
+    // When each message began to wait for the window, by its priority, expiry and number.
+    std::map<std::tuple<MessagePriority, MonotonicTime, std::uint64_t>, MonotonicTime>
+        waiting_times;
     std::size_t timed_out_count = 0;
     std::uint64_t probe_number = 0;  // Of the message whose retransmissions need no credit.
     // Earned by acknowledgements. The initial value covers one call's messages.
@@ -187,6 +204,10 @@ class MessageSender {
   static void add_retransmission_credit(PeerMessages& peer);
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
   bool admit_retransmission(MonotonicTime now, const PendingMessage& message);
+  // Returns false if the message must wait.
+  bool try_enter_window(MonotonicTime now, PendingMessage& message);
+  // Releases the waiting messages for which there is then room.
+  void leave_window(PendingMessage& message);
   void transmit_message(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
   // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
   // it has tried every route.

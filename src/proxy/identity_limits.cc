@@ -80,6 +80,13 @@ bool IdentityLimits::admit_datagram(MonotonicTime now, Flow& flow) {
               now, identity_datagram_limit_));
 }
 
+// The part of the burst depends on the message, so that its fragments rarely get different results.
+bool IdentityLimits::admit_new_request(MonotonicTime now, Flow& flow, const MessageId& message_id) {
+  RateLimit limit = flow_datagram_limit_;
+  limit.burst -= limit.burst * static_cast<std::int64_t>(16 + message_id.number * 41 % 64) / 256;
+  return RateLimiter(flow.datagram_limiter).try_acquire(now, limit) && admit_datagram(now, flow);
+}
+
 bool IdentityLimits::admit_early_eviction(MonotonicTime now, const Flow& flow) {
   return eviction_limiter_.try_acquire(now, hash_identity(flow.get_identity()));
 }

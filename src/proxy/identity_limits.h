@@ -26,6 +26,12 @@ class IdentityLimits {
 
   // Applies the flow's own limit, and then that of its identity.
   [[nodiscard]] bool admit_datagram(MonotonicTime now, Flow& flow);
+  // For a fragment of a new request. It leaves a part of the flow's limit to the other datagrams.
+  [[nodiscard]] bool admit_new_request(MonotonicTime now, Flow& flow, const MessageId& message_id);
+  // Returns whether the worker may tell a phone that admit_new_request() has failed.
+  [[nodiscard]] bool admit_refusal(MonotonicTime now) {
+    return refusal_limiter_.try_acquire(now, {.rate_per_s = 20'000, .burst = 2000});
+  }
   // Returns whether a closed flow may be evicted before its idle timeout. Each eviction leaves a
   // replay floor, and frees a part of the share for another flow.
   [[nodiscard]] bool admit_early_eviction(MonotonicTime now, const Flow& flow);
@@ -42,6 +48,7 @@ class IdentityLimits {
   std::vector<FairPool> flow_pools_;  // They grow independently, so that no rehash is long.
   absl::flat_hash_map<IdentityHash, RateLimiter> datagram_limiters_;
   FairRateLimiter eviction_limiter_;
+  RateLimiter refusal_limiter_;
 
   using FloorCounts = absl::flat_hash_map<IdentityHash, std::size_t>;
   ShareLimits floor_limits_;

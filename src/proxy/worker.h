@@ -109,6 +109,8 @@ class Worker {
   void add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const;
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);
+  // Applies the rate limits to a datagram, and refuses a new request that exceeds them.
+  bool admit_frames(Flow& flow, const FrameList& frames);
   void complete_fragment(const FragmentOutcome& outcome);
   void relay_ack(const Flow& flow, const AckFrame& ack);
   [[nodiscard]] bool is_checked_path(const Flow& flow, const PhonePath& path) const;

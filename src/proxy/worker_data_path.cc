@@ -124,7 +124,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     return count_drop(DropReason::kRevoked);
   }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
-  if (!identity_limits_.admit_datagram(now_, flow)) return count_drop(DropReason::kRateLimit);
+  if (!admit_frames(flow, frames)) return;
   if (source.transport == Transport::kUdp) {
     latest_datagram_at_ = now_;
   } else if (peers_.is_link_unreliable() && flow.has_path &&
@@ -298,6 +298,24 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   }
   if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
+}
+
+bool Worker::admit_frames(Flow& flow, const FrameList& frames) {
+  const auto* fragment = find_frame<FragmentFrame>(frames);
+  const auto* name = find_frame<GatewayNameFrame>(frames);
+  const bool is_new_request =
+      fragment != nullptr && name != nullptr && name->priority > MessagePriority::kNormal;
+  if (is_new_request ? identity_limits_.admit_new_request(now_, flow, fragment->message_id)
+                     : identity_limits_.admit_datagram(now_, flow)) {
+    return true;
+  }
+  FragmentOutcome outcome{flow.id, DropReason::kRateLimit};
+  if (is_new_request && fragment->index + 1 == fragment->count &&
+      identity_limits_.admit_refusal(now_)) {
+    outcome.refusal = {fragment->message_id.number};
+  }
+  complete_fragment(outcome);
+  return false;
 }
 
 void Worker::complete_fragment(const FragmentOutcome& outcome) {

@@ -224,6 +224,19 @@ TEST_F(WorkerTest, ReplaysDoNotConsumeFlowsRateLimit) {
   EXPECT_EQ(get_drop_count(DropReason::kRateLimit), 1);
 }
 
+TEST_F(WorkerTest, RefusesNewRequestsBeforeTheFlowsRateLimitDropsOtherMessages) {
+  start_worker({.flow_datagram_limit = {.rate_per_s = 1, .burst = 100}});
+  validate_first_path();
+  for (std::uint64_t number = 1; number <= 200; ++number) {
+    send_from_phone(seal_frames({FragmentFrame{{1, number}, {}, 0, 1, to_byte_view("x")},
+                                 GatewayNameFrame{{}, 1, false, MessagePriority::kNewRequest}}));
+  }
+  EXPECT_EQ(replies_.back().get_frame<RefusalFrame>().value().message_number, 200);
+  const std::size_t relayed_count = get_relayed_count();
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), relayed_count + 1);
+}
+
 TEST_F(WorkerTest, AnswersQuietKeepaliveOnlyWithOtherFrames) {
   validate_first_path();
   const FrameList quiet_keepalive{KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}};
