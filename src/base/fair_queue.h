@@ -43,6 +43,10 @@ class FairQueue {
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] std::size_t get_total_size() const { return pool_.get_total_usage(); }
+  [[nodiscard]] std::size_t get_size(IdentityHash identity) const {
+    return pool_.get_usage(identity);
+  }
+  [[nodiscard]] std::size_t get_identity_count() const { return next_tags_.size(); }
 
  private:
   struct Entry {

@@ -129,6 +129,7 @@ void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
   now_ = now;
   requests_.finish_batch(now, has_unread_input);
   relay_.publish_overload(now, requests_.get_controller());
+  release_registrations();
   send_ready_requests();
   for (const Confirmation& entry : std::exchange(queued_confirmations_, {})) {
     relay_.confirm_delivery(now, entry.key, entry.core_node);
@@ -232,6 +233,7 @@ void GatewayWorker::handle_tick() {
   minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;
   transactions_.handle_timeout(now_);
   connection_selector_.handle_tick(now_);
+  registrations_.handle_tick(now_);
   update_probe_status();
 
   // Until the phone has an acknowledgement, only this worker knows which node has its request.
@@ -245,6 +247,7 @@ void GatewayWorker::handle_tick() {
   metrics_.overloaded_worker_count.set_value(requests_.get_controller().is_overloaded());
   metrics_.demoted_node_count.set_value(options_.id.worker_index == 0 ? pool_.count_demoted_nodes()
                                                                       : 0);
+  metrics_.waiting_registration_count.set_value(registrations_.count_waiting_requests());
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }

@@ -12,6 +12,7 @@
 #include "gateway/deferred_cancels.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
+#include "gateway/registration_pacer.h"
 #include "gateway/relay.h"
 #include "gateway/request_queue.h"
 #include "gateway/worker_metrics.h"
@@ -56,8 +57,10 @@ class GatewayWorker final : private RelayOutput,
   // Requires is_core(source).
   void handle_core_frame(MonotonicTime now, const sip::Peer& source, const sip::Frame& frame);
   void handle_probe_response(MonotonicTime now, const ProbeResponse& response);
-  void handle_shared_response(const sip::TransactionKey& key, std::uint16_t status_code) {
+  void handle_shared_response(MonotonicTime now, const sip::TransactionKey& key,
+                              std::uint16_t status_code) {
     transactions_.record_shared_response(key, status_code);
+    registrations_.record_response(now, key);
   }
   // An attempt to connect has failed, and `node` has no open connection.
   void handle_connect_failure(const SocketAddress& node);
@@ -141,6 +144,7 @@ class GatewayWorker final : private RelayOutput,
   void report_response(const sip::FirstResponse& response) override;
   void resend_unanswered_byes();
   void send_deferred_cancels();
+  void release_registrations();
   void send_ready_requests();
 
   // gateway_worker_downlink.cc
@@ -184,6 +188,7 @@ class GatewayWorker final : private RelayOutput,
   CorePool pool_;
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
+  RegistrationPacer registrations_;
   RequestQueue requests_{*this};
   WorkerActivity activity_;
   ByeFailover bye_failover_;

@@ -187,8 +187,14 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
     return queued_cancellations_.push_back(message.key);
   }
   const sip::NextHop next_hop = select_next_hop(message, request, decision);
-  const sip::Reception reception =
-      transactions_.receive_request(now_, endpoint, request, next_hop, delivery.identity);
+  const bool is_registration = request.method == "REGISTER";
+  std::optional<std::chrono::seconds> retry_delay;
+  if (is_registration && !transactions_.find_earlier_copy(endpoint, request)) {
+    retry_delay = registrations_.reserve_retry(now_, next_hop.peer.address, delivery.identity,
+                                               request.find_header("Authorization") != nullptr);
+  }
+  const sip::Reception reception = transactions_.receive_request(now_, endpoint, request, next_hop,
+                                                                 delivery.identity, retry_delay);
   // A CANCEL follows its INVITE, and any node of its dialog may relay an ACK.
   if (request.method != "CANCEL" && request.method != "ACK") {
     delivery.node_id = pool_.get_node_id(next_hop.peer.address);
@@ -228,9 +234,14 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
         deferred_cancels_.keep_request(now_, node, *message);
       }
     }
-    connection_selector_.submit_request(
-        now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
-               request.method == "ACK", next_hop.peer, *std::move(message)});
+    CoreRequest core_request{sip::make_call_key(endpoint, request), *delivery.transaction,
+                             request.method == "ACK", next_hop.peer, *std::move(message)};
+    if (is_registration) {
+      registrations_.submit_request(std::move(core_request));
+      release_registrations();
+    } else {
+      connection_selector_.submit_request(now_, std::move(core_request));
+    }
     send_ready_requests();
   }
 }
@@ -269,6 +280,24 @@ void GatewayWorker::resend_unanswered_byes() {
         transactions_.record_resend(key, next_hop);
         output_.send_to_core(next_hop.peer,
                              connection_selector_.select_overflow_connection(bye.identity), bye);
+      });
+}
+
+// The phone's retransmission of a withdrawn request goes to the node that is then selected.
+void GatewayWorker::release_registrations() {
+  registrations_.release_requests(
+      now_,
+      [this](CoreRequest request) {
+        connection_selector_.submit_request(now_, std::move(request));
+      },
+      [this](const CoreRequest& request) {
+        const SocketAddress& node = request.destination.address;
+        return request.message.deadline <= now_ ||
+               (!pool_.is_node_answering(node) &&
+                pool_.select_node(request.message.endpoint) != node);
+      },
+      [this](const CoreRequest& request) {
+        complete_delivery(now_, request.message.id, DeliveryOutcome::kUnreachable);
       });
 }
 
@@ -385,6 +414,7 @@ void GatewayWorker::await_retransmission(const Delivery& delivery) {
 
 void GatewayWorker::report_response(const sip::FirstResponse& response) {
   connection_selector_.record_response(now_, response);
+  registrations_.record_response(now_, response.transaction);
 }
 
 }  // namespace sigedge::gateway

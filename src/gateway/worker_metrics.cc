@@ -29,6 +29,9 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       demoted_node_count(registry.add_gauge(
           "sigedge_gateway_slow_core_nodes",
           "Core nodes that get no new requests, because they are or were slow.")),
+      waiting_registration_count(
+          registry.add_gauge("sigedge_gateway_waiting_registrations",
+                             "REGISTERs that wait until their core node has answered others.")),
       trunk_count(registry.add_gauge("sigedge_gateway_trunks", "Live trunks from proxy workers.")),
       pending_send_count(registry.add_gauge("sigedge_gateway_pending_messages",
                                             "Messages that await a phone's acknowledgement.")),

@@ -19,6 +19,7 @@ struct WorkerMetrics {
   service::Counter& refused_request_count;
   service::Gauge& overloaded_worker_count;
   service::Gauge& demoted_node_count;
+  service::Gauge& waiting_registration_count;
   service::Gauge& trunk_count;
   service::Gauge& pending_send_count;
   service::Counter& retransmission_count;

@@ -150,8 +150,9 @@ void WorkerRuntime::share_probe_response(const ProbeResponse& response) {
 void WorkerRuntime::share_response(std::size_t worker_index, const sip::TransactionKey& key,
                                    std::uint16_t status_code) {
   WorkerRuntime& runtime = *context_.workers[worker_index];
-  runtime.post_task(
-      std::bind_front(&GatewayWorker::handle_shared_response, &runtime.worker_, key, status_code));
+  runtime.post_task([&runtime, key, status_code] {
+    runtime.worker_.handle_shared_response(runtime.prepare_worker_call(), key, status_code);
+  });
 }
 
 void WorkerRuntime::report_node_state(const SocketAddress& node, CoreNodeState state) {

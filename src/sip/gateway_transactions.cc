@@ -15,6 +15,7 @@ constexpr ShareLimits kGatewayTableLimits{std::size_t{256} << 20, std::size_t{16
 constexpr std::size_t kGatewaySegmentCount = 256;
 // For an INVITE that its CANCEL overtook.
 constexpr LocalResponse kCancelled{kRequestTerminated, "cancelled"};
+constexpr LocalResponse kCoreBusy{{503, "Service Unavailable"}, "core-busy"};
 
 }  // namespace
 
@@ -34,9 +35,9 @@ void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endp
 Reception GatewayTransactions::receive_request(MonotonicTime now, const EndpointId& endpoint,
                                                const Message& request, const NextHop& next_hop,
                                                IdentityHash identity,
-                                               const LocalResponse* rejection) {
+                                               std::optional<std::chrono::seconds> retry_delay) {
   const Reception reception =
-      select_reception(now, endpoint, request, next_hop, identity, rejection);
+      select_reception(now, endpoint, request, next_hop, identity, retry_delay);
   if (reception == Reception::kAbsorb) ++statistics_.absorbed_count;
   return reception;
 }
@@ -164,7 +165,7 @@ void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& e
 Reception GatewayTransactions::select_reception(MonotonicTime now, const EndpointId& endpoint,
                                                 const Message& request, const NextHop& next_hop,
                                                 IdentityHash identity,
-                                                const LocalResponse* rejection) {
+                                                std::optional<std::chrono::seconds> retry_delay) {
   if (request.method == "ACK") {
     const Record* invite = find_request(endpoint, request, "INVITE");
     return invite != nullptr && invite->rejection != nullptr ? Reception::kAbsorb
@@ -181,19 +182,24 @@ Reception GatewayTransactions::select_reception(MonotonicTime now, const Endpoin
     if (cancel != nullptr && cancel->status_code >= 200 && record->status_code == 0) {
       record->rejection = &kCancelled;
     }
-    return record->rejection != nullptr ? reject_request(now, key, request, *record->rejection)
-                                        : receive_copy(now, request, next_hop, *record);
+    return record->rejection != nullptr
+               ? reject_request(now, key, request, *record->rejection, record->retry_delay_s)
+               : receive_copy(now, request, next_hop, *record);
   }
 
+  const LocalResponse* rejection = retry_delay ? &kCoreBusy : nullptr;
+  const auto retry_delay_s = static_cast<std::uint16_t>(retry_delay.value_or(0s).count());
   if (cancel != nullptr) rejection = &kCancelled;
   if (Record* record = requests_.add_record(now, key, identity, get_record_lifetime(is_invite))) {
     record->requested_at = now;
     record->next_hop = next_hop;
     record->rejection = rejection;
+    record->retry_delay_s = retry_delay_s;
   } else {
     ++statistics_.overflow_count;
   }
-  return rejection != nullptr ? reject_request(now, key, request, *rejection) : Reception::kForward;
+  return rejection != nullptr ? reject_request(now, key, request, *rejection, retry_delay_s)
+                              : Reception::kForward;
 }
 
 // A core on UDP remembers a transaction after its response, and absorbs a copy itself. One on TCP
@@ -229,10 +235,13 @@ Reception GatewayTransactions::receive_copy(MonotonicTime now, const Message& re
 
 Reception GatewayTransactions::reject_request(MonotonicTime now, const TransactionKey& key,
                                               const Message& request,
-                                              const LocalResponse& rejection) {
-  send_message(now, key.endpoint,
-               make_response(request, rejection.status, fmt::format("{:x}", key.hash),
-                             make_reason_header(rejection.reason)));
+                                              const LocalResponse& rejection,
+                                              std::uint16_t retry_delay_s) {
+  std::string header_lines = make_reason_header(rejection.reason);
+  if (retry_delay_s != 0) header_lines += fmt::format("Retry-After: {}\r\n", retry_delay_s);
+  send_message(
+      now, key.endpoint,
+      make_response(request, rejection.status, fmt::format("{:x}", key.hash), header_lines));
   return Reception::kAbsorb;
 }
 

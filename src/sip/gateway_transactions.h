@@ -83,10 +83,10 @@ class GatewayTransactions {
   }
 
   // Takes a well-formed request from a flow that the proxy rules would forward to `next_hop`.
-  // With `rejection`, which must be a constant, it answers a new request instead.
+  // With a `retry_delay`, it answers a new request with 503 instead.
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                             const NextHop& next_hop, IdentityHash identity,
-                            const LocalResponse* rejection = nullptr);
+                            std::optional<std::chrono::seconds> retry_delay = {});
   // `count` further nodes got a copy of the forwarded `cancel`. The phone then gets 481
   // only if all nodes answer so.
   void record_cancel_copies(const EndpointId& endpoint, const Message& cancel, std::size_t count);
@@ -126,6 +126,7 @@ class GatewayTransactions {
     bool has_cancel_copies = false;            // Of an INVITE.
     bool is_cancelled = false;                 // The same.
     std::uint16_t surplus_response_count = 0;  // That the copies of a CANCEL will get.
+    std::uint16_t retry_delay_s = 0;           // Of the rejection.
     const LocalResponse* rejection = nullptr;
   };
   using Record = TransactionTable<PhoneRequest>::Record;
@@ -135,11 +136,11 @@ class GatewayTransactions {
   void record_response(MonotonicTime now, const EndpointId& endpoint, const Message& response);
   Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                              const NextHop& next_hop, IdentityHash identity,
-                             const LocalResponse* rejection);
+                             std::optional<std::chrono::seconds> retry_delay);
   static Reception receive_copy(MonotonicTime now, const Message& request, const NextHop& next_hop,
                                 Record& record);
   Reception reject_request(MonotonicTime now, const TransactionKey& key, const Message& request,
-                           const LocalResponse& rejection);
+                           const LocalResponse& rejection, std::uint16_t retry_delay_s);
 
   GatewayTransactionOutput& output_;
   TransactionSender sender_;

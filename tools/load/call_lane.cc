@@ -166,9 +166,9 @@ void CallLane::run_due_work(MonotonicTime now) {
          fleet_.is_ready(next_registration_index_)) {
     send_registration(now, next_registration_index_++);
   }
-  for (; !registration_retries_.empty() && registration_retries_.front().first <= now;
-       registration_retries_.pop_front()) {
-    send_registration(now, registration_retries_.front().second);
+  for (; !registration_retries_.empty() && registration_retries_.begin()->first <= now;
+       registration_retries_.erase(registration_retries_.begin())) {
+    send_registration(now, registration_retries_.begin()->second);
   }
 }
 
@@ -176,7 +176,7 @@ MonotonicTime CallLane::get_next_deadline() const {
   MonotonicTime deadline = agents_.get_next_deadline();
   if (!deadlines_.empty()) deadline = std::min(deadline, state_.origin + deadlines_.begin()->first);
   if (registration_retries_.empty()) return deadline;
-  return std::min(deadline, registration_retries_.front().first);
+  return std::min(deadline, registration_retries_.begin()->first);
 }
 
 std::size_t CallLane::get_open_call_count() const {
@@ -206,10 +206,21 @@ void CallLane::finish_run() {
     history.stalled_time = compute_stalled_time(history, state_.scenario);
     judge_call(history, faults, settings_.expectations, state_.record);
   }
+  if (!reregistering_phones_.empty()) {
+    state_.record.add_violation(
+        "a phone had not registered again by the end of the run",
+        fmt::format("{} phones of one thread", reregistering_phones_.size()));
+  }
   if (const std::size_t open_count = get_open_call_count(); calls_.empty() || open_count > 0) {
     state_.record.invalid_reasons.push_back(fmt::format("a phone thread finished {} of {} calls",
                                                         calls_.size() - open_count, calls_.size()));
   }
+}
+
+void CallLane::reregister_phone(std::uint32_t phone_index) {
+  if (phone_index >= first_closed_index_) return;
+  reregistering_phones_.insert(phone_index);
+  send_registration(net::read_monotonic_time(), phone_index);
 }
 
 void CallLane::send_registration(MonotonicTime now, std::uint32_t phone_index) {
@@ -264,9 +275,14 @@ void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& de
   const bool is_initial_invite = message.method == "INVITE" && sip::get_to_tag(message).empty();
   if (delivery.is_absorbed && !is_initial_invite) return;
   if (message.cseq_method == "REGISTER") {
-    if (message.status_code == 200) ++registered_count_;
+    if (message.status_code == 200 && reregistering_phones_.erase(delivery.phone_index) == 0) {
+      ++registered_count_;
+    }
     if (message.status_code > 200) {
-      registration_retries_.emplace_back(now + kRegistrationRetryDelay, delivery.phone_index);
+      const sip::Header* const header = message.find_header("Retry-After");
+      const auto delay_s = header != nullptr ? sip::parse_decimal(header->value) : std::nullopt;
+      registration_retries_.emplace(now + (delay_s ? *delay_s * 1s : kRegistrationRetryDelay),
+                                    delivery.phone_index);
     }
     return;
   }

@@ -23,6 +23,8 @@ class CallLane {
   // Judges every call.
   void finish_run();
 
+  void reregister_phone(std::uint32_t phone_index);
+
  private:
   struct CallEntry {
     PerParty<std::uint32_t> phone_indexes;
@@ -55,7 +57,8 @@ class CallLane {
   std::uint32_t next_registration_index_ = 0;
   std::uint32_t registration_cseq_number_ = 0;
   std::size_t registered_count_ = 0;
-  std::deque<std::pair<MonotonicTime, std::uint32_t>> registration_retries_;
+  std::set<std::uint32_t> reregistering_phones_;
+  std::set<std::pair<MonotonicTime, std::uint32_t>> registration_retries_;
 
   std::deque<CallEntry> calls_;
   std::set<std::pair<RunTime, std::size_t>> deadlines_;

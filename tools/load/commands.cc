@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "checker/report.h"
+#include "load/calibration.h"
 #include "load/host_run.h"
 #include "load/scenario_events.h"
 #include "net/file.h"
@@ -45,6 +46,13 @@ Result<ExitStatus> report_result(const Scenario& scenario, const CommandOptions&
   return result.has_passed() ? ExitStatus::kPassed : ExitStatus::kViolation;
 }
 
+Result<ExitStatus> calibrate_and_run(const Scenario& scenario, const CommandOptions& options,
+                                     const LocalRunOptions& local) {
+  const Result<Scenario> calibrated = calibrate_scenario(scenario, local);
+  if (!calibrated) return calibrated.error();
+  return report_result(*calibrated, options, run_locally(*calibrated, local));
+}
+
 Result<ExitStatus> save_output(const CommandOptions& options,
                                const Result<checker::RunRecord>& record) {
   if (!record) return record.error();
@@ -59,15 +67,14 @@ Result<ExitStatus> save_output(const CommandOptions& options,
 Result<ExitStatus> execute_run(const Scenario& scenario, const CommandOptions& options) {
   if (const Result<> checked = check_output_paths(options); !checked) return checked.error();
   LocalRunOptions local = options.local;
-  if (!local.directory.empty())
-    return report_result(scenario, options, run_locally(scenario, local));
+  if (!local.directory.empty()) return calibrate_and_run(scenario, options, local);
 
   std::string directory = std::filesystem::temp_directory_path() / "sigedge-load-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) {
     return make_error("cannot create {}: {}", directory, net::describe_errno(errno));
   }
   local.directory = directory;
-  const Result<ExitStatus> status = report_result(scenario, options, run_locally(scenario, local));
+  const Result<ExitStatus> status = calibrate_and_run(scenario, options, local);
   if ((status && *status == ExitStatus::kPassed) || !exists(local.directory / "logs")) {
     std::filesystem::remove_all(local.directory);
   } else {

@@ -57,6 +57,11 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
       schedule_for_phones(event, interval,
                           [this](RunTime, std::uint32_t index) { fleet_.rebind_phone(index); });
       break;
+    case Action::kReregister:
+      schedule_for_phones(event, interval, [this](RunTime, std::uint32_t index) {
+        calls_->reregister_phone(index);
+      });
+      break;
     case Action::kReconnect:
       schedule_for_phones(event, interval, [this](RunTime, std::uint32_t phone_index) {
         if (!fleet_.is_ready(phone_index)) return;

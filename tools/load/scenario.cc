@@ -187,6 +187,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
     scenario.duration = run["duration_s"].read_duration(100ms, 7 * 24h);
     scenario.max_generator_lag =
         run["max_generator_lag_ms"].read_duration(1ms, 1s, scenario.max_generator_lag);
+    scenario.assumed_capacity_per_s = run["assumed_capacity_per_s"].read_number(1, kMaxRatePerS, 0);
     scenario.records_all_messages = run["record_messages"].read_boolean(false);
     read_cluster_settings(root["cluster"], scenario);
     read_phone_settings(root["phones"], scenario);

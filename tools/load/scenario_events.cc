@@ -32,6 +32,7 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"surge", Action::kSurge},
     {"rebind", Action::kRebind},
     {"reconnect", Action::kReconnect},
+    {"reregister", Action::kReregister},
     {"handshake_flood", Action::kHandshakeFlood},
     {"replay_flood", Action::kReplayFlood},
     {"forgery_flood", Action::kForgeryFlood},
@@ -160,6 +161,9 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       read_duration();
       event.factor = table["factor"].read_number(0, 1000);
       break;
+    case Action::kReregister:
+      if (!scenario.calls) table["action"].reject("an action that needs no [calls] table");
+      [[fallthrough]];
     case Action::kReconnect:
       event.duration = table["duration_s"].read_duration(0s, 24h, 0s);
       [[fallthrough]];

@@ -153,6 +153,27 @@ TEST_F(GatewayWorkerTest, RequestTimesOutInPauseBeforeEndOfItsBatch) {
               testing::HasSubstr("Sigedge-Reason: timeout"));
 }
 
+TEST_F(GatewayWorkerTest, RegistrationsBeyondTheWindowWaitAndThenGetATimeToReturn) {
+  start_gateways(1);
+  const GatewayNameFrame name{make_gateway_id(1), 1};
+  for (std::uint64_t number = 1; number <= 7000; ++number) {
+    std::string request = make_test_request("REGISTER");
+    request.insert(request.find("z9hG4bK1") + 8, std::to_string(number));
+    const FragmentFrame fragment{.message_id = {1, number},
+                                 .deadline = make_proxy_status().cluster_time + kSendTimeout,
+                                 .count = 1,
+                                 .content = to_byte_view(request)};
+    Bytes encoding;
+    ByteWriter writer(encoding);
+    write_frame(writer, fragment);
+    proxy_.relay_fragment(now_, {}, {endpoint_, "alice", encoding}, fragment, &name);
+  }
+  advance_time(1500ms);
+  EXPECT_THAT(core_input_, testing::SizeIs(32));
+  EXPECT_THAT(phone_input_, testing::AllOf(testing::StartsWith("SIP/2.0 503 "),
+                                           testing::HasSubstr("core-busy\r\nRetry-After: ")));
+}
+
 TEST_F(GatewayWorkerTest, CancelDoesNotOvertakeQueuedInvite) {
   start_gateways(1);
   for (int count = 0; count < 64; ++count) send_from_node(0, "BYE", ";tag=2");
