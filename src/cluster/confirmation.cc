@@ -21,7 +21,7 @@ Result<std::uint64_t> get_record_digest(const Result<service::MetricSamples>& me
   if (!metrics) return metrics.error();
   const auto sample = std::ranges::find(metrics->samples, control::kRecordDigestMetric,
                                         &service::MetricSample::name);
-  if (sample == metrics->samples.end()) return Error{"its release cannot confirm"};
+  if (sample == metrics->samples.end()) return Error{"it reports no digest of its records"};
   return static_cast<std::uint64_t>(sample->value);
 }
 

@@ -516,16 +516,6 @@ Result<> ControlAdmin::check_written_changes() const {
 const AdminRecords& ControlAdmin::get_records() const { return state_->records; }
 
 Result<> ControlAdmin::sign_existing_records() {
-  for (const net::NodeRole role : kRegisteredRoles) {
-    const auto entries = state_->list_entries(state_->keys.get_node_prefix(role));
-    if (!entries) return entries.error();
-    for (const auto& [name, entry] : *entries) {
-      if (!entry.value.empty() && !has_signature(entry.value)) {
-        return make_error(
-            "{} does not sign its registration, expected every node to run this release", name);
-      }
-    }
-  }
   AdminRecords unverified_records(std::nullopt);
   if (const auto result = load_records(state_->files.record_path, unverified_records); !result)
     return result.error();

@@ -90,7 +90,7 @@ class ControlAdmin {
   [[nodiscard]] const AdminRecords& get_records() const;
 
   // Signs the revocations and the partition map of a cluster that has run without
-  // `admin_public_key`. Fails if a registered node is too old to sign its registration.
+  // `admin_public_key`.
   Result<> sign_existing_records();
 
  private:
