@@ -43,9 +43,12 @@ Result<cluster::AdminConnection> read_admin_records(const cluster::Plan& plan,
 ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
   constexpr Duration kMargin = 24h;  // For the clocks of proxies, and bindings in the core.
   const ClusterTime horizon = net::read_wall_time() - kMargin;
+  const auto has_expired = [&](const auto& batch) {
+    return ClusterTime(batch->min_expiry_s * 1s) <= horizon;
+  };
   const bool has_expired_entry = std::ranges::any_of(
-      admin.control.get_records().get_revocations().buckets | std::views::join,
-      [&](const auto& batch) { return ClusterTime(batch->min_expiry_s * 1s) <= horizon; });
+      admin.control.get_records().get_revocations().buckets,
+      [&](const Revocations::Bucket& bucket) { return std::ranges::any_of(bucket, has_expired); });
   if (!has_expired_entry || !admin.control.is_connected()) return {};
   const Result<ClusterTime> now = cluster::read_cluster_time(admin, /*timeout=*/500ms);
   return now ? std::min(horizon, *now - kMargin) : ClusterTime();

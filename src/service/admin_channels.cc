@@ -1,7 +1,5 @@
 #include "service/admin_channels.h"
 
-#include <ranges>
-
 namespace sigedge::service {
 namespace {
 
@@ -20,8 +18,8 @@ void AdminChannels::accept_connection(net::FileDescriptor socket) {
                               .peer_roles = {net::NodeRole::kAdmin},
                               .alpn = services_.rbegin()->first};
   // The highest version of a protocol comes first.
-  for (const auto& [alpn, service] : services_ | std::views::reverse)
-    options.fallback_alpns.push_back(alpn);
+  for (auto entry = services_.rbegin(); entry != services_.rend(); ++entry)
+    options.fallback_alpns.push_back(entry->first);
 
   if (channels_.size() == kMaxAdminChannelCount) channels_.erase(channels_.begin());
   const net::ChannelId id = next_channel_id_++;
