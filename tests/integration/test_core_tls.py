@@ -1,6 +1,7 @@
 """Mutual TLS between a gateway and its core."""
 
 import contextlib
+import signal
 import socket
 import ssl
 from pathlib import Path
@@ -12,6 +13,7 @@ from harness.kamailio import Kamailio
 from harness.processes import run_command
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
 
 CORE_NAME = "core.sigedge.test"
 REJECTION_LOGS = {
@@ -21,10 +23,10 @@ REJECTION_LOGS = {
 }
 
 
-def issue_certificate(directory: Path, name: str, issuer: str | None, dns_name: str) -> None:
+def issue_certificate(directory: Path, name: str, issuer: str | None, alt_name: str) -> None:
     issuer_flags = [
         "-CA", directory / f"{issuer}.crt", "-CAkey", directory / f"{issuer}.key",
-        "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName=DNS:{dns_name}",
+        "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName={alt_name}",
     ]
     run_command(
         "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
@@ -36,11 +38,12 @@ def issue_certificate(directory: Path, name: str, issuer: str | None, dns_name: 
 @pytest.fixture(scope="module")
 def certificates(tmp_path_factory):
     directory = tmp_path_factory.mktemp("certificates")
-    for name, issuer, dns_name in [
-        ("ca", None, ""), ("other-ca", None, ""), ("core", "ca", CORE_NAME),
-        ("other-name", "ca", "other.sigedge.test"), ("other-issuer", "other-ca", CORE_NAME),
+    for name, issuer, alt_name in [
+        ("ca", None, ""), ("other-ca", None, ""), ("core", "ca", f"DNS:{CORE_NAME}"),
+        ("other-name", "ca", "DNS:other.sigedge.test"),
+        ("other-issuer", "other-ca", f"DNS:{CORE_NAME}"), ("loopback", "ca", "IP:127.0.0.1"),
     ]:
-        issue_certificate(directory, name, issuer, dns_name)
+        issue_certificate(directory, name, issuer, alt_name)
     return directory
 
 
@@ -123,3 +126,33 @@ def test_cleartext_is_refused(cluster, ports, transport):
         sender.send_message(sender.make_request("OPTIONS", f"sip:{address}"))
         with pytest.raises(TimeoutError):
             sender.receive_message(timeout_s=0.5)
+
+
+def test_own_certificate_is_reloaded_and_peer_needs_its_ip(start_cluster, certificates, tmp_path):
+    def install_certificate(name):
+        for suffix in ("crt", "key"):
+            (tmp_path / suffix).touch(0o600)
+            (tmp_path / suffix).write_text((certificates / f"{name}.{suffix}").read_text())
+
+    install_certificate("core")
+    gateway = start_cluster(proxies=1, gateways=1, overrides={
+        "gateway.core.transport": "tls",
+        "gateway.core.tls.authority": str(certificates / "ca.crt"),
+        "gateway.core.tls.certificate": str(tmp_path / "crt"),
+        "gateway.core.tls.key": str(tmp_path / "key"),
+    }).gateways[0]
+
+    def read_gateway_name(client_name):
+        context = ssl.create_default_context(cafile=certificates / "ca.crt")
+        context.check_hostname = False
+        context.load_cert_chain(*(certificates / f"{client_name}.{end}" for end in ("crt", "key")))
+        with context.wrap_socket(socket.create_connection(gateway.address, 30)) as stream:
+            stream.sendall(b"\r\n\r\n")
+            return stream.recv(2) == b"\r\n" and stream.getpeercert()["subject"][0][0][1]
+
+    assert read_gateway_name("loopback") == "core"
+    with contextlib.suppress(ssl.SSLError, ConnectionError):
+        assert not read_gateway_name("core")
+    install_certificate("other-name")
+    gateway.send_signal(signal.SIGHUP)
+    wait_until(lambda: read_gateway_name("loopback") == "other-name", "the reload has finished", 10)
