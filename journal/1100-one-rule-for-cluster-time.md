@@ -54,6 +54,8 @@ The profile `control` found five more in its first 20,000 seeds, in details that
 
 ## Cost
 
+- The code grew from 823 to 1,022 lines, although the aim was to shrink it. `StoreClock` fell from 583 to 456 lines, and from 22 members to 16. The signed generation
+  (194 lines with its label) and `ExpiryClock` (50) are new, and the choice among wall clocks (109) moved out of it. Without the first, the README's row on corrections would have stayed.
 - A sole proxy that was frozen, and then sees all stores restart, sets the time back by the length of its freeze, down to the newest record. Its messages equal those of a
   running proxy whose stores all have fast clocks, and that case is the promised one.
 - While a time is not established, one proxy's key can move it by any amount instead of 90 minutes. It deletes no record that way, which it could before.
