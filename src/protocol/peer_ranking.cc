@@ -43,6 +43,14 @@ PeerRank PeerRanking::get_rank(std::uint64_t peer_id) const {
   return entry == peers_.end() ? PeerRank::kPreferred : entry->second.rank;
 }
 
+std::vector<std::uint64_t> PeerRanking::list_demoted_peers() const {
+  std::vector<std::uint64_t> peer_ids;
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.rank != PeerRank::kPreferred) peer_ids.push_back(peer_id);
+  }
+  return peer_ids;
+}
+
 void PeerRanking::demote_slow_peers(MonotonicTime now, std::span<Peer* const> peers) {
   const Duration median_delay = get_median_delay(peers);
   const bool is_overloaded = now < overloaded_until_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <vector>
 
 #include "base/time.h"
 
@@ -42,6 +43,8 @@ class PeerRanking {
 
   // An unknown peer is kPreferred.
   [[nodiscard]] PeerRank get_rank(std::uint64_t peer_id) const;
+  // In ascending order. It includes omitted peers.
+  [[nodiscard]] std::vector<std::uint64_t> list_demoted_peers() const;
 
  private:
   struct Peer {

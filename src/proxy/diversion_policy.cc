@@ -46,6 +46,18 @@ FragmentRoute DiversionPolicy::select_route(MonotonicTime now, const Fragment& f
   return repetition;
 }
 
+FragmentRoute DiversionPolicy::select_overflow_route(const Fragment& fragment,
+                                                     std::span<const GatewayChoice> idle_choices) {
+  const GatewayNameFrame& name = fragment.name;
+  if (name.is_retransmission || name.diversion_quorum == 0 || idle_choices.empty()) return {};
+  const GatewayChoice& substitute = idle_choices.front();
+  if (substitute.is_avoided || substitute.is_minority) return {};
+  const bool needs_quorum = substitute.gateway_id != name.gateway_id && name.diversion_quorum > 1;
+  diversions_.set_value({fragment.endpoint, fragment.message_id},
+                        {substitute.gateway_id, needs_quorum});
+  return {&substitute, needs_quorum};
+}
+
 bool DiversionPolicy::should_wait(MonotonicTime now, MonotonicTime arrived_at,
                                   const Fragment& fragment) const {
   if (!fragment.name.is_retransmission || fragment.name.diversion_quorum == 0) return false;

@@ -34,6 +34,10 @@ class DiversionPolicy {
   // `choices` is in the order of the offer. The result points into it.
   FragmentRoute select_route(MonotonicTime now, const Fragment& fragment,
                              std::span<const GatewayChoice> choices);
+  // For a fragment that its gateway has refused for a backlog. The result has no gateway unless
+  // this is a first transmission, and one of `idle_choices` is neither avoided nor in a minority.
+  FragmentRoute select_overflow_route(const Fragment& fragment,
+                                      std::span<const GatewayChoice> idle_choices);
   // Returns whether a retransmission that arrived at `arrived_at` must wait, because the gateway
   // that it names may yet return the original, or stop answering.
   [[nodiscard]] bool should_wait(MonotonicTime now, MonotonicTime arrived_at,
@@ -47,7 +51,7 @@ class DiversionPolicy {
   };
 
   const GatewayMonitor& monitor_;
-  // Only those from a slow gateway.
+  // Only those from a slow or refusing gateway.
   ExpiringMap<std::pair<EndpointId, MessageId>, Diversion> diversions_{timing::kMaxTakeoverDelay};
 };
 

@@ -106,11 +106,12 @@ void GatewayMonitor::send_ping(MonotonicTime now, Gateway& gateway,
 
 void GatewayMonitor::report_demotions(MonotonicTime now, const SendMessage& send_message) {
   DemotionReport report;
-  for (const auto& [id, gateway] : gateways_) {
-    if (ranking_.get_rank(to_peer_id(id)) != PeerRank::kPreferred &&
-        report.demotions.size() < DemotionReport::kMaxGatewayCount) {
-      report.demotions.push_back({id, get_state(id).unanswered_since <= now - kMinReportedSilence});
-    }
+  // A gateway stays listed after its trunks have timed out, which they do later at other proxies.
+  for (const std::uint64_t peer_id : ranking_.list_demoted_peers()) {
+    if (report.demotions.size() == DemotionReport::kMaxGatewayCount) break;
+    const auto id = static_cast<GatewayId>(peer_id);
+    report.demotions.push_back({id, !gateways_.contains(id) || get_state(id).unanswered_since <=
+                                                                   now - kMinReportedSilence});
   }
   for (auto& [id, gateway] : gateways_) {
     for (Trunk& trunk : gateway.trunks) {

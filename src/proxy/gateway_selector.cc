@@ -9,7 +9,7 @@ namespace sigedge::proxy {
 
 GatewayChoice GatewaySelector::Candidate::make_choice() const {
   const auto& [trunk_id, status] = *trunk;
-  return {trunk_id, make_gateway_id(status.worker.process_id), is_avoided};
+  return {trunk_id, make_gateway_id(status.worker.process_id), is_avoided, is_minority};
 }
 
 const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id) {

@@ -20,6 +20,7 @@ struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
   bool is_avoided = false;  // Most proxies have demoted it.
+  bool is_minority = false;
 };
 using GatewayChoices = absl::InlinedVector<GatewayChoice, 16>;
 

@@ -115,7 +115,7 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
                                             const GatewayNameFrame* stated_name) {
   const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   relayed.is_first_transmission = !name.is_retransmission;
-  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
+  GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
   if (choices.size() > 1) {
     relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority};
   }
@@ -130,9 +130,7 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
         {flow_id, now, description, copy_bytes(encode_trunk_message(relayed, buffer))});
     return result;
   }
-  const FragmentRoute route = policy_.select_route(now, description, choices);
-  send_fragment(now, flow_id, relayed, fragment, name, route);
-  if (Trunk* trunk = route.gateway != nullptr ? find_trunk(route.gateway->trunk_id) : nullptr) {
+  if (Trunk* trunk = send_fragment(now, flow_id, relayed, fragment, name, std::move(choices))) {
     result.has_backlog = trunk->admission.get_queue_delay(now) > 0s || trunk->writer.has_backlog();
   }
   return result;
@@ -163,10 +161,8 @@ void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id,
   if (!reader.is_valid() || fragment == nullptr) return;
   const GatewayNameFrame name{request.named_gateway, request.diversion_quorum,
                               !relayed.is_first_transmission, request.priority};
-  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment->deadline);
-  send_fragment(
-      now, flow_id, relayed, *fragment, name,
-      policy_.select_route(now, describe_fragment(now, relayed, *fragment, name), choices));
+  send_fragment(now, flow_id, relayed, *fragment, name,
+                selector_.list_choices(relayed.endpoint, fragment->deadline));
 }
 
 DiversionPolicy::Fragment GatewayTrunks::describe_fragment(MonotonicTime now,
@@ -179,19 +175,41 @@ DiversionPolicy::Fragment GatewayTrunks::describe_fragment(MonotonicTime now,
           name};
 }
 
-void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
-                                  const RelayedFrame& relayed, const FragmentFrame& fragment,
-                                  const GatewayNameFrame& name, const FragmentRoute& route) {
-  const auto [choice, needs_other_copy] = route;
-  if (!is_serving_ || choice == nullptr)
-    return on_fragment_outcome_({flow_id, DropReason::kNoGateway});
-  Trunk& trunk = *find_trunk(choice->trunk_id);
+GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
+                                                   const RelayedFrame& relayed,
+                                                   const FragmentFrame& fragment,
+                                                   const GatewayNameFrame& name,
+                                                   GatewayChoices choices) {
+  const DiversionPolicy::Fragment description = describe_fragment(now, relayed, fragment, name);
+  FragmentRoute route = policy_.select_route(now, description, choices);
+  if (!is_serving_ || route.gateway == nullptr) {
+    on_fragment_outcome_({flow_id, DropReason::kNoGateway});
+    return nullptr;
+  }
+  const auto has_backlog = [&](const GatewayChoice& choice) {
+    return find_trunk(choice.trunk_id)->admission.get_queue_delay(now) > 0s;
+  };
+  const auto is_admitted = [&] {
+    return route.gateway != nullptr &&
+           find_trunk(route.gateway->trunk_id)
+               ->admission.try_admit_fragment(now, relayed.identity, fragment, name,
+                                              compute_new_deadline() - fragment.deadline);
+  };
+  Trunk* trunk = find_trunk(route.gateway->trunk_id);
+  bool may_send = is_admitted();
+  // Without a backlog, only a heavy user's excess is refused.
+  if (!may_send && has_backlog(*route.gateway)) {
+    choices.erase(std::remove_if(choices.begin(), choices.end(), has_backlog), choices.end());
+    route = policy_.select_overflow_route(description, choices);
+    may_send = is_admitted();
+    if (may_send) trunk = find_trunk(route.gateway->trunk_id);
+  }
+
   FragmentOutcome outcome{flow_id};
-  if (!trunk.admission.try_admit_fragment(now, relayed.identity, fragment, name,
-                                          compute_new_deadline() - fragment.deadline)) {
+  if (!may_send) {
     outcome.drop_reason = DropReason::kGatewayOverload;
-  } else if (!trunk.writer.send_message(
-                 needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
+  } else if (!trunk->writer.send_message(
+                 route.needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
                  hash_identity(relayed.identity))) {
     outcome.drop_reason = DropReason::kOverload;
   }
@@ -200,6 +218,7 @@ void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
     outcome.refusal = {fragment.message_id.number};
   }
   on_fragment_outcome_(outcome);
+  return trunk;
 }
 
 void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {

@@ -110,10 +110,10 @@ class GatewayTrunks {
   void relay_again(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
                    const ReturnRequest& request);
   void release_held_fragments(MonotonicTime now);
-  // `flow_id` is that of the FragmentOutcome.
-  void send_fragment(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
-                     const FragmentFrame& fragment, const GatewayNameFrame& name,
-                     const FragmentRoute& route);
+  // `flow_id` is that of the FragmentOutcome. Returns the selected trunk, or null.
+  Trunk* send_fragment(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
+                       const FragmentFrame& fragment, const GatewayNameFrame& name,
+                       GatewayChoices choices);
   void set_own_status(const ProxyStatus& own_status);
   void update_serving(MonotonicTime now);
   void report_detours();

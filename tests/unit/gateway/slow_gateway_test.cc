@@ -80,6 +80,11 @@ TEST_P(SlowGatewayTest, DeliversEachMessageOnceAndWithinOneSecondAfterAnyPause) 
   }
 }
 
+TEST_P(SlowGatewayTest, DelaysNoMessageWhileTheTrunksOfASilentGatewayTimeOut) {
+  pause_gateway(0, 1min);
+  EXPECT_LT(send_messages(4s).last_delayed_send, 300ms);
+}
+
 // The gateway delivers the originals, and nothing tells the proxies so.
 TEST_P(SlowGatewayTest, DeliversNoDuplicateAfterTwoTcpTimeoutsOfTheGatewaysOutput) {
   for (Link& link : links_) {

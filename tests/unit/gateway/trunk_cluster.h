@@ -167,7 +167,9 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
 
   void open_trunk(Link& link) {
     ProxyNode& proxy = proxies_[link.proxy_index];
-    if (now_ < link.blocked_until || proxy.trunks.has_trunk(link.trunk_id)) return;
+    if (now_ < std::max(link.blocked_until, link.gateway->paused_until) ||
+        proxy.trunks.has_trunk(link.trunk_id))
+      return;
     link.trunk_id += links_.size();
     link.gateway->relay.handle_trunk_open(now_, link.trunk_id);
     proxy.trunks.add_trunk(now_, link.trunk_id, make_status(proxy));
