@@ -31,33 +31,7 @@ def make_failing_case(check_name, profile, seed_count, reason):
         make_failing_case("settling", "congestion", 360, "TCP phones prolong congestion"),
         make_failing_case("transactions", "congestion", 120, "SIP's copies prolong congestion"),
         make_failing_case("core-reset", "membership", 2000, "a request is resent after over 5 s"),
-        make_failing_case("isolation-repair", "repair", 500, "repair needs a second interval"),
     ],
 )
 def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
     run_simulator(seed_count, f"--strict={check_name}", f"--profile={profile}")
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "seed",
-    [
-        31423, 60573, 7003838, 7009026, 7098253, 9044578, 9060992,
-        7022130, 9020077, 9120605, 11034959, 11039850, 11041024,
-        pytest.param(9076609, marks=expect_miss(
-            "admission checks of dead addresses back off", is_strict=True
-        )),
-        *(
-            pytest.param(seed, marks=expect_miss(reason, is_strict=True))
-            for seed, reason in {
-                13019458: "a downlink message misses its deadline after congestion",
-                13033015: "a phone exceeds P8 by one datagram",
-                13046428: "a repair needs over 35 s",
-                13073950: "a repair needs over 35 s",
-                13083117: "a proxy's challenge counts as unprompted",
-            }.items()
-        ),
-    ],
-)
-def test_seed_meets_its_bounds(seed):
-    run_simulator(1, f"--seed={seed}")

@@ -53,7 +53,7 @@ void AccessNetwork::attach_phone(const Host& phone) {
 void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, Transport transport,
                                 const std::shared_ptr<Datagram>& datagram) {
   const Duration now = world_.scheduler.get_time();
-  Host& proxy = world_.get_hosts(Role::kProxy)[get_host_index(destination)];
+  Host& proxy = world_.get_proxy_at(destination);
   Packet packet{datagram, Direction::kUplink, &proxy, {phone.address, transport}};
   world_.add_to_digest(datagram->bytes);
   world_.budget_checker.check_uplink(*datagram);
@@ -79,6 +79,7 @@ void AccessNetwork::write_to_stream(Host& phone, Packet packet) {
   PhoneStream*& stream =
       current_streams_[phone.index][{packet.datagram->header.flow_id, proxy.index}];
   if (stream == nullptr || stream->is_closed()) {
+    world_.budget_checker.check_control_packet(phone);
     const SocketAddress source = get_link(phone).nat.allocate_tcp_source();
     stream = &streams_.try_emplace(source, world_, phone, proxy, source).first->second;
   }

@@ -5,11 +5,9 @@
 namespace sigedge::simulator {
 namespace {
 
-constexpr double kDatagramsPerInterval = 2.5;
-constexpr std::size_t kDatagramBurst = 10;
 constexpr std::size_t kUnpromptedDatagramsPerChange = 5;
-// The datagram that announces a change may be withheld for 15 s, and its allowance lasts for 10 s.
-constexpr Duration kMaxAllowanceAge = 25s;
+// The datagram that announces a change may be withheld for 15 s.
+constexpr Duration kMaxAllowanceAge = 15s + checker::kAllowanceLifetime;
 
 std::size_t count_after(const std::vector<Duration>& times, Duration start) {
   return times.end() - std::ranges::upper_bound(times, start);
@@ -64,26 +62,63 @@ void BudgetChecker::record_arrival(const Host& proxy, const Datagram& datagram) 
 }
 
 void BudgetChecker::check_uplink(const Datagram& datagram) {
-  if (std::ranges::any_of(datagram.frames, is_relayed_frame)) return;
+  const auto* const fragment = find_frame<FragmentFrame>(datagram.frames);
+  const auto* const ack = find_frame<AckFrame>(datagram.frames);
+  if (fragment == nullptr && ack == nullptr) return check_control_packet(*datagram.phone);
+  PhoneHistory& history = phones_[datagram.phone->index];
+  history.message_datagrams.push_back(world_.scheduler.get_time());
+  if (history.sent_fragments
+          .emplace(fragment != nullptr ? fragment->message_id : ack->message_id,
+                   fragment != nullptr ? fragment->index : 0)
+          .second) {
+    history.demands.push_back(world_.scheduler.get_time());
+  }
+}
+
+void BudgetChecker::check_control_packet(const Host& phone) {
   ++uplink_count_;
   const Duration now = world_.scheduler.get_time();
-  PhoneHistory& history = phones_[datagram.phone->index];
+  PhoneHistory& history = phones_[phone.index];
   // Two new addresses may mean a short NAT timeout, to which the phone adapts its interval.
   const Duration interval = history.address_change_count < 2
                                 ? world_.parameters.issuer.keepalive.interval
                                 : world_.parameters.worker.min_keepalive_interval;
-  history.uplink_datagrams.push_back(now);
+  history.control_packets.push_back(now);
 
   for (int interval_count = 1; (interval_count - 1) * interval < now; ++interval_count) {
     const Duration start = now - interval_count * interval;
-    const std::size_t max_count = static_cast<std::size_t>(kDatagramsPerInterval * interval_count) +
-                                  kDatagramBurst +
-                                  count_after(history.allowances, start - kMaxAllowanceAge);
-    const std::size_t count = count_after(history.uplink_datagrams, start);
+    const std::size_t max_count =
+        static_cast<std::size_t>(checker::kPacketsPerInterval * interval_count) +
+        checker::kPacketBurst + count_after(history.allowances, start - kMaxAllowanceAge);
+    const std::size_t count = count_after(history.control_packets, start);
     if (count <= max_count) continue;
-    throw Violation("P8", "{} sent {} control datagrams in {} intervals, expected at most {}",
-                    datagram.phone->name, count, interval_count, max_count);
+    throw Violation("P8", "{} sent {} control packets in {} intervals, expected at most {}",
+                    phone.name, count, interval_count, max_count);
   }
+}
+
+void BudgetChecker::check_fleet_rate(Duration baseline_start, Duration failure_time) const {
+  using checker::PacketCounts;
+  std::vector<PacketCounts> counts((world_.scheduler.get_time() - baseline_start) / 1s);
+  for (const auto& [index, history] : phones_) {
+    const Host& phone = world_.get_hosts(Role::kPhone)[index];
+    if (!world_.access_network.get_link(phone).outages.empty()) continue;
+    for (const auto& [times, count] :
+         {std::pair(&history.control_packets, &PacketCounts::control_count),
+          std::pair(&history.message_datagrams, &PacketCounts::message_packet_count),
+          std::pair(&history.demands, &PacketCounts::demand_count)}) {
+      for (const Duration time : *times) {
+        const std::int64_t second = (time - baseline_start) / 1s;
+        if (time >= baseline_start && second < std::ssize(counts)) ++(counts[second].*count);
+      }
+    }
+  }
+  const Duration baseline_end = failure_time - baseline_start;
+  const auto peak = checker::find_packet_rate_peak(counts, baseline_end, baseline_end);
+  if (peak) world_.count_event("fleet's packet rate checked");
+  if (!peak || !peak->is_significant || peak->ratio <= checker::kMaxPacketRateRatio) return;
+  throw Violation("P8", "the fleet sent {:.2f} times its fault-free rate in the 5 s from {} s",
+                  peak->ratio, (baseline_start + peak->start) / 1s);
 }
 
 void BudgetChecker::check_unprompted(const Host& proxy, const Datagram& datagram) {

@@ -1,24 +1,27 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include "checker/packet_rate.h"
+#include "checker/promise_bounds.h"
 #include "simulator/packet.h"
 
 namespace sigedge::simulator {
 
 struct World;
 
-// Checks the bounds of P8 on control datagrams: those with neither a fragment nor an
-// acknowledgement. The check_* methods may throw a Violation.
+// Checks the bounds of P8. A control packet is a TCP connection attempt, or a datagram with neither
+// a fragment nor an acknowledgement. The check_* methods may throw a Violation.
 class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
-    kNewChallenge = 1,  // A proxy validates a new route or address, or has a notice confirmed.
-    kNewEpoch = 3,
-    kNewRoutes = 4,  // A proxy changes its list or its minority flag.
-    kNewFlow = 16,
-    kNewNetwork = 16,
+    kNewChallenge = checker::kPacketsPerChallenge,
+    kNewEpoch = checker::kPacketsPerEpoch,
+    kNewRoutes = checker::kPacketsPerRouteList,
+    kNewFlow = checker::kPacketsPerNewFlow,
+    kNewNetwork = checker::kPacketsPerNewNetwork,
   };
 
   explicit BudgetChecker(World& world) : world_(world) {}
@@ -33,9 +36,14 @@ class BudgetChecker {
   void record_arrival(const Host& proxy, const Datagram& datagram);
   // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
+  // Call for every TCP connection attempt.
+  void check_control_packet(const Host& phone);
+  // Checks the fleet's rate from `failure_time` until now against that from `baseline_start` until
+  // then. Phones that have had an outage of their link do not count.
+  void check_fleet_rate(Duration baseline_start, Duration failure_time) const;
   // Call for every datagram that a proxy sends without any input.
   void check_unprompted(const Host& proxy, const Datagram& datagram);
-  // Returns how many control datagrams all phones have sent.
+  // Returns how many control packets all phones have sent.
   [[nodiscard]] std::size_t get_uplink_count() const { return uplink_count_; }
 
  private:
@@ -45,7 +53,11 @@ class BudgetChecker {
   struct PhoneHistory {
     Times allowances;
     std::size_t address_change_count = 0;
-    Times uplink_datagrams;
+    Times control_packets;
+    Times message_datagrams;
+    Times
+        demands;  // The first datagram with each fragment, or with each message's acknowledgement.
+    absl::flat_hash_set<std::pair<MessageId, int>> sent_fragments;
   };
 
   // What one proxy has last told one flow.

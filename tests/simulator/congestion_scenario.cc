@@ -69,6 +69,7 @@ void run_congestion(World& world, FaultInjector& injector) {
   world.scheduler.run_for(interval);  // Each phone chooses its phase within its first interval.
   const std::vector<Capacity*> capacities = choose_bottleneck(world);
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
+  world.route_checker.set_third_route_capacity(false);
 
   const Duration settling_time =
       world.parameters.small_mtu_percent == 0 || world.strict_check == StrictCheck::kSettling
@@ -91,17 +92,14 @@ void run_congestion(World& world, FaultInjector& injector) {
   const Duration cause_end = world.scheduler.get_time();
   run_traffic(world, settling_time);
 
-  RouteChecker& checker = world.route_checker;
   const Duration overload_end = std::max(
       cause_end,
       std::ranges::max(capacities, {}, &Capacity::get_saturation_time)->get_saturation_time());
-  Duration deadline = overload_end + checker.compute_repair_time(RouteLoss::kOverload);
-  if (!is_surge) {
-    deadline = std::max(deadline, cause_end - repetition_time +
-                                      checker.compute_repair_time(RouteLoss::kIsolationFromPhones));
-  }
-  const Duration repair_time = std::max(deadline - world.scheduler.get_time(), Duration::zero());
-  checker.expect_repair(repair_time, /*may_lose_all_routes=*/true);
+  const Duration repair_start =
+      std::max(overload_end, world.scheduler.get_time() - checker::get_second_route_time(interval));
+  const Duration repair_time =
+      repair_start + checker::get_second_route_time(interval) - world.scheduler.get_time();
+  world.route_checker.expect_repair(repair_start, /*may_lose_all_routes=*/true);
   run_traffic(world, repair_time + settling_time);
   const std::size_t final_count = run_traffic(world, measurement_time);
   if (100 * final_count > kMaxControlRatePercent * normal_count) {
@@ -110,6 +108,7 @@ void run_congestion(World& world, FaultInjector& injector) {
   }
   world.delay_checker.check_tail_delay();
   for (Capacity* capacity : capacities) *capacity = {};
+  world.route_checker.set_third_route_capacity(true);
 }
 
 }  // namespace sigedge::simulator

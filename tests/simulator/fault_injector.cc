@@ -27,6 +27,7 @@ void FaultInjector::inject_any_fault() {
   run_random_action({{"fault: frozen clock", &FaultInjector::freeze_proxy},
                      {"fault: zone", &FaultInjector::fail_whole_zone},
                      {"fault: crash of a whole role", &FaultInjector::restart_role},
+                     {"fault: exchanged addresses", &FaultInjector::exchange_proxy_addresses},
                      {"fault: loss of all disks", &FaultInjector::lose_all_disks},
                      {"fault: full disk", &FaultInjector::fill_disk},
                      {"fault: wall clock step", &FaultInjector::step_wall_clock},
@@ -47,8 +48,15 @@ void FaultInjector::inject_store_fault() {
                      {"change: drain store", &FaultInjector::drain_store}});
 }
 
-RouteLoss FaultInjector::fail_proxy() {
-  Host& proxy = choose_serving_proxy();
+void FaultInjector::fail_two_proxies() {
+  Host& first = choose_serving_proxy();
+  std::vector<Host*> others = world_.list_active_hosts(Role::kProxy);
+  std::erase(others, &first);
+  fail_proxy(first);
+  fail_proxy(*random_.choose_element(others));
+}
+
+void FaultInjector::fail_proxy(Host& proxy) {
   const Duration duration = generate_fault_duration();
   world_.message_checker.record_gateway_fault(duration);
   switch (random_.generate_integer(0, 4)) {
@@ -56,17 +64,22 @@ RouteLoss FaultInjector::fail_proxy() {
     case 1:
       return crash_host(proxy, duration);
     case 2:
-      proxy.pause_process(duration, /*freezes_clock=*/random_.generate_bool(50));
-      return RouteLoss::kSilent;
+      return proxy.pause_process(duration, /*freezes_clock=*/random_.generate_bool(50));
     case 3:
-      isolate_host(proxy, kRoles, duration);
-      return RouteLoss::kSilent;
+      return isolate_host(proxy, kRoles, duration);
     default:
       const Role role = random_.choose_value({Role::kPhone, Role::kGateway, Role::kStore});
       isolate_host(proxy, std::array{role}, duration);
-      if (role == Role::kGateway) return RouteLoss::kSilent;
-      return role == Role::kPhone ? RouteLoss::kIsolationFromPhones
-                                  : RouteLoss::kIsolationFromStores;
+  }
+}
+
+void FaultInjector::exchange_proxy_addresses() {
+  restart_proxies();
+  Host* previous = nullptr;
+  for (Host& proxy : world_.get_hosts(Role::kProxy)) {
+    if (proxy.is_retired) continue;
+    if (previous != nullptr) std::swap(previous->address, proxy.address);
+    previous = &proxy;
   }
 }
 
@@ -213,16 +226,15 @@ Host& FaultInjector::choose_serving_proxy() {
   const Host& phone = world_.choose_host(Role::kPhone);
   if (!phone.is_running() || random_.generate_bool(20)) return world_.choose_host(Role::kProxy);
   const SocketAddress address = phone.get_process<PhoneProcess>().get_status().serving_address;
-  return world_.get_hosts(Role::kProxy)[get_host_index(address)];
+  return address == SocketAddress() ? world_.choose_host(Role::kProxy)
+                                    : world_.get_proxy_at(address);
 }
 
-RouteLoss FaultInjector::crash_host(Host& host, Duration duration) {
+void FaultInjector::crash_host(Host& host, Duration duration) {
   // Unlike a killed process, a machine that loses power does not close its connections.
-  const bool is_silent = random_.generate_bool(40);
-  if (is_silent) isolate_host(host, kRoles, duration);
+  if (random_.generate_bool(40)) isolate_host(host, kRoles, duration);
   host.kill_process();
   world_.scheduler.schedule_task(duration, [this, &host] { world_.start_host(host); });
-  return is_silent ? RouteLoss::kSilent : RouteLoss::kCrash;
 }
 
 void FaultInjector::isolate_host(Host& host, std::span<const Role> roles, Duration duration) {

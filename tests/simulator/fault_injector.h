@@ -22,8 +22,11 @@ class FaultInjector {
   void isolate_phones(Duration duration);
   // Each is back within 500 ms.
   void restart_proxies();
+  // The same, but each returns on another's address.
+  void exchange_proxy_addresses();
   // Each affects a proxy that serves a phone, most of the time.
-  RouteLoss fail_proxy();
+  void fail_proxy() { fail_proxy(choose_serving_proxy()); }
+  void fail_two_proxies();
   void cut_trunk();
   void fail_zone(std::span<const Role> roles);
   void cut_off_zone();  // From the other zones, but not from phones.
@@ -75,7 +78,8 @@ class FaultInjector {
   void exempt_core_node(const Host& node, Duration duration);
   Host& choose_any_host();
   Host& choose_serving_proxy();
-  RouteLoss crash_host(Host& host, Duration duration);
+  void fail_proxy(Host& proxy);
+  void crash_host(Host& host, Duration duration);
   void isolate_host(Host& host, std::span<const Role> roles, Duration duration);
   void replace_disk(Host& store, const store::MemoryDisk& disk);
 

@@ -89,7 +89,7 @@ class Host {
   const std::size_t index;  // Among the hosts of its role.
   const std::string name;
   const std::string zone;
-  const SocketAddress address;
+  SocketAddress address;                               // A proxy can return on another proxy's.
   std::multiset<const Host*> blocked_destinations;     // One element per active partition.
   bool is_retired = false;                             // It is leaving, and will not be restarted.
   std::map<std::size_t, proxy::HintSlots> hint_files;  // Of a proxy, by worker index.

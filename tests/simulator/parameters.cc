@@ -46,7 +46,8 @@ void generate_partition_parameters(SeededRandom& random, Parameters& parameters)
   parameters.fault_phase_duration = std::max<Duration>(parameters.fault_phase_duration, 25s);
   parameters.mean_message_interval = 200ms;
   parameters.long_fault_percent = 50;
-  if (parameters.profile == Profile::kCut) parameters.issuer.keepalive.has_standby = true;
+  if (parameters.profile == Profile::kCut)
+    parameters.route_count = std::max(parameters.route_count, 2);
 }
 
 // Few real changes occur, so that the bound of P8 is tight.
@@ -75,7 +76,8 @@ void generate_control_parameters(SeededRandom& random, Parameters& parameters) {
 
 // Every node has its default settings, except for the keepalive interval in some seeds.
 void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
-  parameters.issuer.keepalive = {random.choose_value({10s, 30s, 30s}), true};
+  parameters.issuer.keepalive.interval = random.choose_value({10s, 30s, 30s});
+  parameters.route_count = random.choose_value({2, 3, 3, 3});
   parameters.issuer.flow_lifetime = 6h;
   parameters.datagram_faults = {};
   if (parameters.profile == Profile::kRepair) {
@@ -127,7 +129,8 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
   parameters.datagram_faults.alteration = random.choose_value({0, 0, 10});
   parameters.issuer.service = parameters.worker.service = make_service_id("simulator");
   parameters.issuer.flow_lifetime = random.choose_value<Duration>({48s, 6h});
-  parameters.issuer.keepalive = {random.choose_value({2s, 5s, 30s}), random.generate_bool(70)};
+  parameters.issuer.keepalive.interval = random.choose_value({2s, 5s, 30s});
+  parameters.route_count = random.choose_value({1, 2, 3, 3});
   parameters.small_mtu_percent = random.choose_value({0, 0, 10});
   parameters.replica.move_records_per_s = random.choose_value({2, 100'000});
   if (parameters.has_many_phones()) generate_fleet_parameters(random, parameters);
@@ -147,6 +150,7 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
       (parameters.profile == kPartition && random.generate_bool(30))) {
     generate_chaos_parameters(random, parameters);
   }
+  parameters.issuer.keepalive.has_standby = parameters.route_count > 1;
   return parameters;
 }
 
@@ -156,17 +160,16 @@ std::string to_string(const Parameters& parameters) {
   return fmt::format(
       "profile={} clock_history={} store_count={} phone_count={} proxy_count={} gateway_count={} "
       "small_mtu={}% nat_timeout_s={} "
-      "keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
+      "keepalive_interval_s={} route_count={} flow_lifetime_s={} idle_timeout_s={} "
       "pause_threshold_s={} max_flow_count={} max_replay_floor_count={} loss={}% delay={}% "
       "race={}% replay={}% trunk_overflow={}%",
       kProfileNames[static_cast<std::size_t>(parameters.profile)],
       static_cast<int>(parameters.clock_history), parameters.store_count, parameters.phone_count,
       parameters.proxy_count, parameters.gateway_count, parameters.small_mtu_percent,
       parameters.nat_timeout / 1s, parameters.issuer.keepalive.interval / 1s,
-      parameters.issuer.keepalive.has_standby, parameters.issuer.flow_lifetime / 1s,
-      worker.idle_timeout / 1s, worker.pause_threshold / 1s, worker.max_flow_count,
-      worker.max_replay_floor_count, faults.loss, faults.delay, faults.race, faults.replay,
-      parameters.trunk_overflow_percent);
+      parameters.route_count, parameters.issuer.flow_lifetime / 1s, worker.idle_timeout / 1s,
+      worker.pause_threshold / 1s, worker.max_flow_count, worker.max_replay_floor_count,
+      faults.loss, faults.delay, faults.race, faults.replay, parameters.trunk_overflow_percent);
 }
 
 }  // namespace sigedge::simulator

@@ -61,6 +61,7 @@ struct Parameters {
   std::size_t long_fault_percent = 0;  // Of the faults: those that may last the whole phase.
 
   std::size_t phone_count = 0;
+  int route_count = 3;  // Of each phone.
   std::size_t proxy_count = 0;
   std::size_t max_proxy_worker_count = 3;
   std::size_t gateway_count = 0;

@@ -87,7 +87,8 @@ void PhoneProcess::send_datagram(const SocketAddress& destination, Transport tra
 }
 
 void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
-  Host& proxy = world_.get_hosts(Role::kProxy)[get_host_index(request.proxy_address)];
+  Host& proxy = world_.get_proxy_at(request.proxy_address);
+  world_.budget_checker.check_control_packet(host_);
   const bool is_renewal = request.reason == client::HandshakeReason::kRenewal;
   world_.scheduler.write_trace("{} starts a handshake with {}: is_renewal={}", host_.name,
                                proxy.name, is_renewal);

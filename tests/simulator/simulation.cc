@@ -34,6 +34,12 @@ void wait_until_ready(World& world, Role role) {
   }
 }
 
+// The route checker's own tasks raise the violation of a phone that gets a route too late.
+void wait_for_routes(World& world) {
+  world.route_checker.expect_repair(world.scheduler.get_time(), /*may_lose_all_routes=*/false);
+  while (world.route_checker.has_pending_repair()) world.scheduler.run_for(1s);
+}
+
 void start_cluster(World& world) {
   const auto start_hosts = [&](Role role, std::size_t count) {
     while (world.get_hosts(role).size() < count) world.start_host(world.add_host(role));
@@ -49,13 +55,14 @@ void start_cluster(World& world) {
   start_hosts(Role::kProxy, world.parameters.proxy_count);
   wait_until_ready<ProxyProcess>(world, Role::kProxy);
   wait_until_ready<CoreProcess>(world, Role::kCore);
-  // P2 applies to flows that have their standby route.
+  // P2 applies to flows that have their routes.
   const bool needs_steady_state = world.parameters.has_delivery_bound();
   if (needs_steady_state) world.scheduler.run_for(world.parameters.max_view_delay);
   if (world.parameters.trunk_overflow_percent == 0) world.budget_checker.ignore_past_changes();
   start_hosts(Role::kPhone, world.parameters.phone_count);
   if (!needs_steady_state) return;
   wait_until_ready<PhoneProcess>(world, Role::kPhone);
+  wait_for_routes(world);
 }
 
 // Sends one message for every phone. Returns a phone whose message is not answered in time.
@@ -83,7 +90,7 @@ Duration compute_recovery_timeout(World& world, const Host& phone) {
       link.get_impairment(world.scheduler.get_time(), Direction::kUplink).loss_percent == 100;
   const bool may_lack_routes =
       std::ranges::count_if(world.get_hosts(Role::kProxy), &Host::is_retired) >=
-      (parameters.issuer.keepalive.has_standby ? 2 : 1);
+      std::min(parameters.route_count, 2);
   if (!is_udp_blocked && !may_lack_routes && !world.store_checker.may_have_lost_records())
     return kRecoveryTimeout;
   return kRecoveryTimeout +
@@ -126,6 +133,8 @@ void check_recovery(World& world) {
     throw Violation("progress", "anti-entropy does not restore the third copy of a record");
   }
   world.store_checker.check_durability("P1");
+  while (world.route_checker.has_pending_repair()) world.scheduler.run_for(1s);
+  if (world.parameters.has_delivery_bound()) wait_for_routes(world);
   // A message that stays undelivered raises a violation at its own deadline.
   wait_until(world, kRecoveryTimeout, [&] { return !world.delay_checker.has_pending_deadline(); });
 }

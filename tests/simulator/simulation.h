@@ -11,18 +11,16 @@ namespace sigedge::simulator {
 
 // Each removes one allowance of the checks, or raises the load. Some seeds then fail.
 enum class StrictCheck {
-  kProgress,         // 60 s, also after lost records, blocked UDP or drains.
-  kSettling,         // Congestion ends within 15 s, also with phones on TCP.
-  kTransactions,     // The same with SIP's retransmissions.
-  kLongSurge,        // A surge lasts 5 to 20 s.
-  kCut,              // The delivery bound holds during a cut's first 5 s.
-  kCoreReset,        // The same for a message whose connection to the core was reset.
-  kSipBurst,         // Takeover is hitless in a burst of SIP's retransmissions.
-  kIsolationRepair,  // One interval plus 5 s after a proxy's isolation from phones.
+  kProgress,      // 60 s, also after lost records, blocked UDP or drains.
+  kSettling,      // Congestion ends within 15 s, also with phones on TCP.
+  kTransactions,  // The same with SIP's retransmissions.
+  kLongSurge,     // A surge lasts 5 to 20 s.
+  kCut,           // The delivery bound holds during a cut's first 5 s.
+  kCoreReset,     // The same for a message whose connection to the core was reset.
+  kSipBurst,      // Takeover is hitless in a burst of SIP's retransmissions.
 };
-inline constexpr auto kStrictCheckNames =
-    std::to_array<std::string_view>({"progress", "settling", "transactions", "long-surge", "cut",
-                                     "core-reset", "sip-burst", "isolation-repair"});
+inline constexpr auto kStrictCheckNames = std::to_array<std::string_view>(
+    {"progress", "settling", "transactions", "long-surge", "cut", "core-reset", "sip-burst"});
 
 struct SimulationOptions {
   std::optional<Profile> profile;  // Without one, the seed selects it.

@@ -1,4 +1,4 @@
-// Proxies fail one after another, so that the conditions of P2 hold throughout.
+// Proxies fail one after another, or two together, so that the conditions of P2 hold throughout.
 #include "simulator/scenarios.h"
 
 namespace sigedge::simulator {
@@ -18,64 +18,88 @@ void schedule_failure(World& world, FaultInjector& injector, Duration delay,
                       [&injector] { injector.start_radio_gap(); });
 }
 
-// Returns the time that P2 allows for the repair.
-Duration expect_repair(World& world, RouteLoss loss) {
-  // Without a standby, the failed proxy was the only one that its phones' NATs admitted.
-  const bool may_lose_all_routes = !world.parameters.issuer.keepalive.has_standby;
-  const Duration repair_time = world.route_checker.compute_repair_time(loss);
-  world.route_checker.expect_repair(repair_time, may_lose_all_routes);
-  return repair_time;
+// Runs `start_failure` as soon as every phone must have two routes again, if the phase lasts so
+// long.
+void schedule_after_repair(World& world, FaultInjector& injector, const Task& start_failure) {
+  const Duration delay = checker::get_second_route_time(world.parameters.issuer.keepalive.interval);
+  if (delay + 1s < injector.get_remaining_time())
+    schedule_failure(world, injector, delay, start_failure);
 }
 
-// The next proxy fails as soon as the routes must have been repaired.
 void fail_proxies(World& world, FaultInjector& injector, std::size_t failure_count) {
-  const Duration repair_time = expect_repair(world, injector.fail_proxy());
-  if (failure_count == 1 || repair_time + 1s >= injector.get_remaining_time()) return;
-  schedule_failure(world, injector, repair_time, [&world, &injector, failure_count] {
+  world.route_checker.check_failure(1, [&] { injector.fail_proxy(); });
+  if (failure_count == 1) return;
+  schedule_after_repair(world, injector, [&world, &injector, failure_count] {
     world.count_event("fault: later takeover");
     world.delay_checker.set_hitless(false);
     fail_proxies(world, injector, failure_count - 1);
   });
 }
 
-// Phones stay reachable through the address hints.
-void restart_proxies(World& world, FaultInjector& injector) {
-  world.record_fault("fault: restart of all proxies");
+void fail_zone(World& world, FaultInjector& injector) {
+  // The core must resend what it has handed to a gateway that fails.
+  const bool includes_gateways =
+      world.parameters.gateway_count > 1 && world.random.generate_bool(50);
+  if (includes_gateways) world.delay_checker.set_hitless(false);
+  std::vector<Role> roles = {Role::kProxy, Role::kStore};
+  if (includes_gateways) roles.push_back(Role::kGateway);
+  injector.fail_zone(roles);
+}
+
+void fail_twice(World& world, FaultInjector& injector) {
+  const bool includes_zone = world.random.generate_bool(30);
+  world.record_fault(includes_zone ? "fault: a zone and a proxy" : "fault: two proxies");
   world.delay_checker.set_hitless(false);
-  injector.restart_proxies();
-  const Duration repair_time = world.route_checker.compute_repair_time(RouteLoss::kZone);
-  world.route_checker.expect_repair(repair_time, /*may_lose_all_routes=*/false);
-  if (repair_time + 1s >= injector.get_remaining_time()) return;
-  schedule_failure(world, injector, repair_time,
-                   [&world, &injector] { restart_proxies(world, injector); });
+  world.route_checker.check_failure(2, [&] {
+    if (!includes_zone) return injector.fail_two_proxies();
+    fail_zone(world, injector);
+    injector.fail_proxy();
+  });
+}
+
+// Phones stay reachable through the address hints, unless their NATs do not know the new addresses.
+void restart_proxies(World& world, FaultInjector& injector) {
+  const bool exchanges_addresses = world.random.generate_bool(30);
+  world.record_fault(exchanges_addresses ? "fault: exchanged addresses"
+                                         : "fault: restart of all proxies");
+  world.delay_checker.set_hitless(false);
+  exchanges_addresses ? injector.exchange_proxy_addresses() : injector.restart_proxies();
+  world.route_checker.expect_repair(world.scheduler.get_time(), exchanges_addresses);
+  schedule_after_repair(world, injector, [&world, &injector] { restart_proxies(world, injector); });
+}
+
+// Returns whether every phone keeps a working route.
+bool start_first_failure(World& world, FaultInjector& injector) {
+  const Parameters& parameters = world.parameters;
+  if (parameters.route_count == 3 && parameters.proxy_count >= 3 &&
+      world.random.generate_bool(30)) {
+    fail_twice(world, injector);
+  } else if (world.random.generate_bool(20)) {
+    world.route_checker.check_failure(1, [&] { fail_zone(world, injector); });
+  } else if (parameters.route_count > 1 && world.random.generate_bool(25)) {
+    injector.cut_trunk();
+  } else if (world.random.generate_bool(20)) {
+    restart_proxies(world, injector);
+    return false;
+  } else {
+    fail_proxies(world, injector, parameters.proxy_count - 1);
+  }
+  return parameters.route_count > 1;
 }
 
 }  // namespace
 
-// With a standby, the first failure and its end must delay no message.
+// With a second route, the first failure and its end must delay no message.
 void schedule_takeovers(World& world, FaultInjector& injector) {
   const Parameters& parameters = world.parameters;
-  const bool has_standby = parameters.issuer.keepalive.has_standby;
-  world.delay_checker.set_hitless(has_standby);
-
+  world.delay_checker.set_hitless(parameters.route_count > 1);
+  const Duration start = world.scheduler.get_time();
   const Duration delay = world.random.generate_duration(1s, parameters.fault_phase_duration / 2);
-  schedule_failure(world, injector, delay, [&world, &injector, has_standby] {
-    if (world.random.generate_bool(20)) {
-      // The core must resend what it has handed to a gateway that fails.
-      const bool includes_gateways =
-          world.parameters.gateway_count > 1 && world.random.generate_bool(50);
-      if (includes_gateways) world.delay_checker.set_hitless(false);
-      std::vector<Role> roles = {Role::kProxy, Role::kStore};
-      if (includes_gateways) roles.push_back(Role::kGateway);
-      injector.fail_zone(roles);
-      expect_repair(world, RouteLoss::kZone);
-    } else if (has_standby && world.random.generate_bool(25)) {
-      injector.cut_trunk();
-    } else if (world.random.generate_bool(15)) {
-      restart_proxies(world, injector);
-    } else {
-      fail_proxies(world, injector, world.parameters.proxy_count - 1);
-    }
+  schedule_failure(world, injector, delay, [&world, &injector, start, delay] {
+    if (!start_first_failure(world, injector) || !world.parameters.has_many_phones()) return;
+    world.scheduler.schedule_task(injector.get_remaining_time(), [&world, start, delay] {
+      world.budget_checker.check_fleet_rate(start, start + delay);
+    });
   });
 }
 

@@ -38,6 +38,12 @@ void World::start_host(Host& host) {
   revocation_plane.start_node(host);
 }
 
+Host& World::get_proxy_at(const SocketAddress& address) {
+  const auto proxy = std::ranges::find(get_hosts(Role::kProxy), address, &Host::address);
+  SIGEDGE_CHECK(proxy != get_hosts(Role::kProxy).end());
+  return *proxy;
+}
+
 std::vector<Host*> World::list_active_hosts(Role role) {
   std::vector<Host*> active_hosts;
   for (Host& host : get_hosts(role)) {

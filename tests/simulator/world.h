@@ -36,6 +36,8 @@ struct World {
   void start_host(Host& host);
   std::deque<Host>& get_hosts(Role role) { return hosts[static_cast<std::size_t>(role)]; }
   Host& choose_host(Role role) { return random.choose_element(get_hosts(role)); }
+  // Requires that a proxy has `address`.
+  Host& get_proxy_at(const SocketAddress& address);
   // Returns the hosts that are running, and neither paused nor retired.
   std::vector<Host*> list_active_hosts(Role role);
 

@@ -3,37 +3,14 @@
 #include <bitset>
 
 #include "base/prefetch.h"
-#include "checker/route_ledger.h"
+#include "checker/promise_bounds.h"
+#include "checker/route_evidence.h"
+#include "checker/run_record.h"
 
 namespace sigedge::checker {
 
-// What the proxies have told a phone about its routes. Each change earns a constant of P8.
-struct RouteAnnouncements {
-  struct Route {
-    std::uint16_t proxy_index = 0;
-    std::uint16_t epoch_hash = 0;
-    bool is_listed : 1 = false;
-    bool is_minority : 1 = false;
-    bool is_open : 1 = false;
-
-    friend bool operator==(const Route&, const Route&) = default;
-  };
-
-  std::array<Route, PhoneRoutes::kMaxCount> routes{};
-  std::uint8_t count = 0;
-
-  friend bool operator==(const RouteAnnouncements&, const RouteAnnouncements&) = default;
-
-  // Ignores the routes beyond PhoneRoutes::kMaxCount.
-  void add_route(const Route& route) {
-    if (count < routes.size()) routes[count++] = route;
-  }
-  [[nodiscard]] std::span<const Route> get_routes() const { return std::span(routes).first(count); }
-};
-
-// Checks P8 for one thread's phones: in any n keepalive intervals, each sends at most 2.5 n + 10
-// datagrams other than fragments and acknowledgements, plus a constant for each real change of its
-// own address, epochs or routes. Not thread-safe.
+// Checks P8's bound for each of one thread's phones. A control packet is a TCP connection attempt,
+// or a datagram with neither a fragment nor an acknowledgement. Not thread-safe.
 class ControlRateChecker {
  public:
   // `record` must outlive the checker.
@@ -41,34 +18,43 @@ class ControlRateChecker {
 
   // `count` is FaultTimeline::count_node_changes(). It bounds the announced changes that are real.
   void set_node_change_count(std::size_t count) { node_change_count_ = count; }
-  void record_handshake(std::uint32_t phone_index, MonotonicTime now);
-  void record_new_stream(std::uint32_t phone_index, MonotonicTime now);
-  void record_new_mapping(std::uint32_t phone_index, MonotonicTime now, std::size_t proxy_index);
+  // Another client starts under `phone_index`.
+  void reset_phone(std::uint32_t phone_index) { phones_[phone_index] = {}; }
+  void record_flow(std::uint32_t phone_index, MonotonicTime now,
+                   const ListedProxies& listed_proxies);
+  // Call it before the phone handles the datagram.
+  void record_downlink(std::uint32_t phone_index, MonotonicTime now, const RouteEvidence& evidence);
   // After its NAT has lost mappings twice, a phone may shorten its interval.
   void record_lost_mapping(std::uint32_t phone_index);
-  // Call it whenever the announcements may have changed, at the latest before a control datagram.
-  void record_announcements(std::uint32_t phone_index, MonotonicTime now,
-                            const RouteAnnouncements& announcements);
-  void record_control_datagram(std::uint32_t phone_index, MonotonicTime now, RunTime run_time);
+  void record_control_packet(std::uint32_t phone_index, MonotonicTime now, RunTime run_time);
 
+  [[nodiscard]] bool may_shorten_interval(std::uint32_t phone_index) const {
+    return phones_[phone_index].may_adapt;
+  }
   void prefetch_phone(std::uint32_t phone_index) const {
     prefetch_memory(&phones_[phone_index], sizeof(PhoneState));
   }
 
  private:
-  static constexpr float kBurstSize = 10;
+  // What one proxy has last told the phone.
+  struct Route {
+    std::uint16_t proxy_index = UINT16_MAX;
+    std::uint16_t epoch_hash = 0;
+    bool is_minority : 1 = false;
+    bool is_challenged : 1 = false;
+  };
 
-  // A token bucket. Only real changes fill it beyond kBurstSize, and only for a short time.
+  // A token bucket. Only real changes fill it beyond kPacketBurst, and only for a short time.
   struct PhoneState {
     MonotonicTime refilled_at;
     MonotonicTime changed_at;
-    MonotonicTime renewed_at;
     std::bitset<64> discovered_proxies;  // By proxy index, modulo its size.
-    float token_count = kBurstSize;
+    float token_count = kPacketBurst;
     std::uint16_t announced_token_count = 0;  // In the whole run.
     bool has_lost_mapping = false;
     bool may_adapt = false;
-    RouteAnnouncements announcements;
+    ListedProxies listed_proxies;
+    std::array<Route, 5> routes;  // The most recent sender is first.
   };
 
   PhoneState& refill_bucket(std::uint32_t phone_index, MonotonicTime now);

@@ -14,9 +14,6 @@ namespace {
 
 // The time that connections get to recover after a fault has ended.
 constexpr Duration kRecoveryTime = 5s;
-// P2's bounds for the repair of a phone's routes.
-constexpr Duration kCrashRepairTime = 5s;
-constexpr Duration kSilentRepairTime = 10s;
 // Allows for one handshake that times out.
 constexpr Duration kConnectTime = timing::kHandshakeTimeout + 5s;
 constexpr std::size_t kWriteQuorum = 2;
@@ -46,21 +43,26 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
   proxy_outages_ = find_outages(Role::kProxy);
   store_outages_ = find_intervals([&](RunTime time) { return lacks_replica(time); });
 
-  repair_outages_ = find_intervals([&](RunTime time) {
+  second_route_outages_ = find_intervals([&](RunTime time) {
     const NodeCount stopped = count_faulty_nodes(Role::kProxy, time, &Fault::stops_service);
-    return stopped.node_count + topology_.get_open_route_count() >
+    return stopped.node_count + topology_.get_message_route_count() >
            topology_.node_counts[Role::kProxy];
   });
   for (const auto* outages : {&gateway_outages_, &store_outages_}) {
-    repair_outages_.insert(repair_outages_.end(), outages->begin(), outages->end());
+    absl::c_copy(*outages, std::back_inserter(second_route_outages_));
   }
+  third_route_outages_ = find_intervals([&](RunTime time) { return !has_three_zones(time); });
+  absl::c_copy(second_route_outages_, std::back_inserter(third_route_outages_));
+
+  std::set<std::size_t> stopped_proxies;
   for (const Fault& fault : faults_) {
-    if (fault.kind == FaultKind::kOverload) repair_outages_.push_back(fault.interval);
-  }
-  std::ranges::sort(repair_outages_, {}, &Interval::start);
-  for (const Fault& fault : faults_) {
+    if (fault.kind == FaultKind::kOverload) overloads_.push_back(fault.interval);
     if (fault.is_failure_of(Role::kProxy)) add_proxy_failure(fault);
+    if (fault.node.role == Role::kProxy && fault.stops_service())
+      stopped_proxies.insert(fault.node.index);
   }
+  for (const std::size_t proxy_index : stopped_proxies) add_proxy_changes(proxy_index);
+  std::ranges::stable_sort(proxy_changes_, {}, &ProxyChange::time);
 
   quorum_losses_ = find_intervals([&](RunTime time) {
     const NodeCount stopped = count_faulty_nodes(Role::kStore, time, [&](const Fault& fault) {
@@ -73,10 +75,10 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
   handshake_outages_ = find_intervals([&](RunTime time) { return may_prevent_handshakes(time); });
   for (const auto& [proxy_index, failures] : failures_by_proxy_) {
     for (const ProxyFailure& failure : failures) {
-      // A handshake with a silent proxy times out, and repair may overload the other proxies.
-      const RunTime end = failure.is_crash ? std::min(failure.interval.end, failure.repair_deadline)
-                                           : failure.interval.end;
-      handshake_outages_.push_back({failure.interval.start, end});
+      // A handshake with a silent proxy times out, and a grant can name one that has just crashed.
+      const auto [start, end] = failure.interval;
+      handshake_outages_.push_back(
+          {start, failure.is_crash ? std::min(end, start + kRecoveryTime) : end});
     }
   }
   std::ranges::sort(handshake_outages_, {}, &Interval::start);
@@ -151,17 +153,51 @@ std::optional<RunTime> FaultTimeline::find_ongoing_outage() const {
   return std::nullopt;
 }
 
-const ProxyFailure* FaultTimeline::find_proxy_failure(std::size_t proxy_index, RunTime time) const {
+const ProxyFailure* FaultTimeline::find_ongoing_failure(std::size_t proxy_index,
+                                                        RunTime time) const {
   const auto entry = failures_by_proxy_.find(proxy_index);
   if (entry == failures_by_proxy_.end()) return nullptr;
   for (const ProxyFailure& failure : entry->second) {
-    if (failure.interval.end >= time) return &failure;
+    if (failure.interval.overlaps({time, time})) return &failure;
   }
   return nullptr;
 }
 
-RunTime FaultTimeline::compute_keepalive_deadline(RunTime time) const {
-  return postpone_repair({time, time + get_slow_repair_time()});
+bool FaultTimeline::has_three_zones(RunTime time) const {
+  const std::size_t proxy_count = topology_.node_counts[Role::kProxy];
+  const std::size_t zone_count = topology_.zone_count;
+  std::size_t working_zone_count = 0;
+  for (std::size_t zone = 0; zone < zone_count; ++zone) {
+    const NodeCount unusable = count_faulty_nodes(Role::kProxy, time, [&](const Fault& fault) {
+      return fault.node.index % zone_count == zone &&
+             (fault.stops_service() || fault.is_zone_partition ||
+              (fault.lost_peers & kStorePeers) != 0);
+    });
+    if (unusable.node_count < (proxy_count + zone_count - 1 - zone) / zone_count)
+      ++working_zone_count;
+  }
+  return working_zone_count >= kRouteCount;
+}
+
+RunTime FaultTimeline::compute_second_route_deadline(RunTime time, Duration backlog_time) const {
+  return postpone_repair({time, time + get_second_route_time(topology_.keepalive_interval)},
+                         second_route_outages_, backlog_time);
+}
+
+RunTime FaultTimeline::compute_third_route_deadline(RunTime time, Duration backlog_time) const {
+  if (topology_.get_possible_route_count() < 3) return kNever;
+  return postpone_repair({time, time + get_third_route_time(topology_.keepalive_interval)},
+                         third_route_outages_, backlog_time);
+}
+
+bool FaultTimeline::covers_packet_rate(RunTime time) const {
+  const auto has_recent = [&](const std::vector<Interval>& intervals, Duration recovery_time) {
+    return absl::c_any_of(intervals, [&](const Interval& interval) {
+      return interval.overlaps({time - recovery_time, time});
+    });
+  };
+  return !has_recent(overloads_, kOverloadRecoveryTime) &&
+         !has_recent(gateway_outages_, get_second_route_time(topology_.keepalive_interval));
 }
 
 RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {
@@ -175,14 +211,12 @@ RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {
   return attempt.end;
 }
 
-RunTime FaultTimeline::find_overload_cause_end(RunTime time) const {
-  RunTime first_end = kNever;
-  for (const Fault& fault : faults_) {
-    if (fault.kind == FaultKind::kOverload && fault.interval.end > time) {
-      first_end = std::min(first_end, fault.interval.end);
-    }
+RunTime FaultTimeline::find_latest_overload_end(RunTime time) const {
+  RunTime latest_end = -kNever;
+  for (const Interval& overload : overloads_) {
+    if (overload.end <= time) latest_end = std::max(latest_end, overload.end);
   }
-  return first_end;
+  return latest_end;
 }
 
 std::size_t FaultTimeline::count_node_changes(RunTime time) const {
@@ -266,57 +300,15 @@ bool FaultTimeline::lacks_replica(RunTime time) const {
          });
 }
 
-bool FaultTimeline::has_mass_failure(RunTime time) const {
-  const auto count_proxies = [&](const FaultFilter& filter) {
-    return count_faulty_nodes(Role::kProxy, time, filter).node_count;
-  };
-  const std::size_t proxy_count = topology_.node_counts[Role::kProxy];
-  const std::size_t absent_count =
-      count_proxies([](const Fault& fault) { return fault.kind == FaultKind::kAbsence; });
-  const std::size_t failed_count =
-      count_proxies([](const Fault& fault) { return fault.is_failure_of(Role::kProxy); });
-  if (3 * failed_count >= proxy_count - absent_count) return true;
-
-  // The etcd member tells a zone's loss from the failure of its only proxy.
-  const std::size_t zone_count = topology_.zone_count;
-  for (std::size_t zone = 0; zone < zone_count; ++zone) {
-    const auto is_stopped_in_zone = [&](const Fault& fault) {
-      return fault.stops_service() && fault.node.index % zone_count == zone;
-    };
-    if (count_faulty_nodes(Role::kControl, time, is_stopped_in_zone).node_count > 0 &&
-        count_proxies(is_stopped_in_zone) == (proxy_count + zone_count - 1 - zone) / zone_count) {
-      return true;
-    }
-  }
-  return false;
-}
-
-RunTime FaultTimeline::compute_repair_deadline(const Fault& fault) const {
-  const RunTime start = fault.interval.start;
-  const bool is_silent = fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation;
-  const Interval repair{start, start + (is_silent ? kSilentRepairTime : kCrashRepairTime)};
-  // Gateways cannot see an isolation from phones, and a proxy need not answer every keepalive.
-  if ((fault.lost_peers & kCorePeers) == 0) {
-    return postpone_repair({start, start + topology_.keepalive_interval + get_slow_repair_time()});
-  }
-  const bool is_slow = absl::c_any_of(faults_, [&](const Fault& other) {
-    return repair.contains({other.interval.start, other.interval.start}) &&
-           has_mass_failure(other.interval.start);
-  });
-  return is_slow ? std::max(repair.end, compute_keepalive_deadline(start))
-                 : postpone_repair(repair);
-}
-
-RunTime FaultTimeline::postpone_repair(Interval repair) const {
-  for (const Interval& outage : repair_outages_) {
-    if (outage.overlaps(repair))
-      repair.end = std::max(repair.end, outage.end + get_slow_repair_time());
+RunTime FaultTimeline::postpone_repair(Interval repair, std::vector<Interval> outages,
+                                       Duration backlog_time) const {
+  for (const auto& [start, end] : overloads_) outages.push_back({start, end + backlog_time});
+  std::ranges::sort(outages, {}, &Interval::start);
+  const Duration repair_time = repair.end - repair.start;
+  for (const Interval& outage : outages) {
+    if (outage.overlaps(repair)) repair.end = std::max(repair.end, outage.end + repair_time);
   }
   return repair.end;
-}
-
-Duration FaultTimeline::get_slow_repair_time() const {
-  return topology_.keepalive_interval + kCrashRepairTime;
 }
 
 std::vector<Interval> FaultTimeline::find_intervals(
@@ -344,7 +336,7 @@ std::vector<Interval> FaultTimeline::find_intervals(
 void FaultTimeline::add_proxy_failure(const Fault& fault) {
   std::vector<ProxyFailure>& failures = failures_by_proxy_[fault.node.index];
   if (failures.empty() || !failures.back().interval.overlaps(fault.interval)) {
-    failures.push_back({fault.interval, fault.interval.start, compute_repair_deadline(fault)});
+    failures.push_back({fault.interval});
   }
   ProxyFailure& failure = failures.back();
   failure.interval.end = std::max(failure.interval.end, fault.interval.end);
@@ -352,9 +344,24 @@ void FaultTimeline::add_proxy_failure(const Fault& fault) {
   failure.loses_address_hints |= fault.kind == FaultKind::kDiskLoss ||
                                  failure.interval.end - failure.interval.start >
                                      timing::compute_idle_timeout(topology_.keepalive_interval);
-  if (fault.kind == FaultKind::kDiskLoss) return;
-  failure.recovery_start =
-      std::max(failure.recovery_start, std::min(fault.interval.end, fault.confirmed_interval.end));
+}
+
+void FaultTimeline::add_proxy_changes(std::size_t proxy_index) {
+  using enum ProxyChange::Kind;
+  const auto stops_proxy = [&](const Fault& fault) {
+    return fault.node == NodeId{Role::kProxy, proxy_index} && fault.stops_service();
+  };
+  for (const Fault& fault : faults_) {
+    if (!stops_proxy(fault) || fault.kind == FaultKind::kDiskLoss) continue;
+    const ProxyChange::Kind kind = fault.kind == FaultKind::kAbsence ? kDrain : kStall;
+    proxy_changes_.push_back(
+        {fault.interval.start, proxy_index, fault.kind == FaultKind::kCrash ? kCrash : kind});
+  }
+  for (const Interval& stop : find_intervals([&](RunTime time) {
+         return count_faulty_nodes(Role::kProxy, time, stops_proxy).node_count > 0;
+       })) {
+    if (stop.end != kNever) proxy_changes_.push_back({stop.end, proxy_index, kReturn});
+  }
 }
 
 }  // namespace sigedge::checker

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "checker/promise_bounds.h"
 #include "checker/run_record.h"
 #include "cluster/plan.h"
 
@@ -11,8 +12,6 @@ namespace sigedge::checker {
 
 using cluster::Role;
 
-// P2: every message is delivered within this time, not counting the access network's delay.
-inline constexpr Duration kDeliveryBound = 5s;
 // The time that congestion gets to clear after its cause has ended.
 inline constexpr Duration kOverloadRecoveryTime = 15s;
 
@@ -67,20 +66,35 @@ struct Topology {
   EnumArray<std::size_t, Role::kControl> node_counts;  // Including the nodes that are added later.
   std::size_t zone_count = 3;
   bool has_gateways_in_zones = false;
-  bool has_standby = true;
+  int route_count = kRouteCount;  // Of each phone.
   Duration keepalive_interval = 30s;
 
-  // The number of proxies to which a phone keeps a NAT mapping open.
-  [[nodiscard]] std::size_t get_open_route_count() const { return has_standby ? 2 : 1; }
+  // The number of routes that carry a phone's messages.
+  [[nodiscard]] int get_message_route_count() const { return std::min(route_count, 2); }
+  // The number of routes that P2 promises a phone while no proxy has failed.
+  [[nodiscard]] int get_possible_route_count() const {
+    return std::min({route_count, static_cast<int>(node_counts[Role::kProxy]),
+                     zone_count < kRouteCount ? 2 : route_count});
+  }
 };
 
 // A period in which one proxy did not serve, however many faults overlapped in it.
 struct ProxyFailure {
   Interval interval;
-  RunTime recovery_start = kNever;  // The proxy sent nothing before this time.
-  RunTime repair_deadline{};        // P2: phones that have another route have replaced this one.
   bool is_crash = false;
   bool loses_address_hints = false;
+};
+
+// A proxy starts or stops to serve.
+struct ProxyChange {
+  enum class Kind : std::uint8_t { kStall, kCrash, kDrain, kReturn };
+
+  RunTime time;
+  std::size_t proxy_index = 0;
+  Kind kind = Kind::kStall;
+
+  [[nodiscard]] bool is_failure() const { return kind == Kind::kStall || kind == Kind::kCrash; }
+  [[nodiscard]] bool loses_flows() const { return kind == Kind::kCrash || kind == Kind::kDrain; }
 };
 
 // Derives from the injected faults when the conditions of each promise held.
@@ -104,19 +118,31 @@ class FaultTimeline {
   // Returns the start of an outage that has not ended.
   [[nodiscard]] std::optional<RunTime> find_ongoing_outage() const;
 
-  // Returns the proxy's first failure that has not ended before `time`, or nullptr.
-  [[nodiscard]] const ProxyFailure* find_proxy_failure(std::size_t proxy_index, RunTime time) const;
-  // Returns when a phone has repaired its routes if only a keepalive after `time` reveals their
-  // loss.
-  [[nodiscard]] RunTime compute_keepalive_deadline(RunTime time) const;
+  // Ordered by time.
+  [[nodiscard]] const std::vector<ProxyChange>& get_proxy_changes() const { return proxy_changes_; }
+  // Returns nullptr if the proxy serves at `time`.
+  [[nodiscard]] const ProxyFailure* find_ongoing_failure(std::size_t proxy_index,
+                                                         RunTime time) const;
+  // Returns whether three zones have a proxy that can open a route at `time`.
+  [[nodiscard]] bool has_three_zones(RunTime time) const;
+  // These return by when a phone that has lacked the route since `time` has it (P2). The time
+  // starts again after a period in which the proxies cannot offer it. An overload is such a period
+  // until `backlog_time` after its cause.
+  [[nodiscard]] RunTime compute_second_route_deadline(RunTime time,
+                                                      Duration backlog_time = {}) const;
+  [[nodiscard]] RunTime compute_third_route_deadline(RunTime time,
+                                                     Duration backlog_time = {}) const;
+  // Returns whether P8's bound on the fleet's rate applies at `time`: no overload or outage of the
+  // gateways has recently interrupted the phones' routes.
+  [[nodiscard]] bool covers_packet_rate(RunTime time) const;
   // The intervals in which a proxy may be unable to read a record.
   [[nodiscard]] const std::vector<Interval>& get_store_outages() const { return store_outages_; }
 
   // Returns by when a phone that started to connect at `time` has a flow, unless it is told to wait
   // while others are admitted.
   [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
-  // Returns the first end of an overload's cause after `time`, or kNever.
-  [[nodiscard]] RunTime find_overload_cause_end(RunTime time) const;
+  // Returns the latest end of an overload's cause up to `time`, or -kNever.
+  [[nodiscard]] RunTime find_latest_overload_end(RunTime time) const;
   // Counts the failures, returns, drains and additions of nodes, and the partitions and overloads
   // of proxies, up to `time`. Each can change a phone's epoch or routes.
   [[nodiscard]] std::size_t count_node_changes(RunTime time) const;
@@ -142,24 +168,26 @@ class FaultTimeline {
   [[nodiscard]] bool are_all_faulty(Role role, RunTime time, const FaultFilter& filter) const;
   [[nodiscard]] bool may_prevent_handshakes(RunTime time) const;
   [[nodiscard]] bool lacks_replica(RunTime time) const;
-  // Returns whether a zone or a third of the proxies has failed.
-  [[nodiscard]] bool has_mass_failure(RunTime time) const;
-  [[nodiscard]] RunTime compute_repair_deadline(const Fault& fault) const;
-  // Returns the end of `repair`, postponed by the outages that interrupt it.
-  [[nodiscard]] RunTime postpone_repair(Interval repair) const;
-  [[nodiscard]] Duration get_slow_repair_time() const;
+  // Returns the end of `repair`, which starts again after each of `outages` and each overload that
+  // interrupts it.
+  [[nodiscard]] RunTime postpone_repair(Interval repair, std::vector<Interval> outages,
+                                        Duration backlog_time) const;
 
   // Returns the maximal intervals in which `condition` holds.
   [[nodiscard]] std::vector<Interval> find_intervals(
       const std::function<bool(RunTime)>& condition) const;
   void add_proxy_failure(const Fault& fault);
+  void add_proxy_changes(std::size_t proxy_index);
 
   Topology topology_;
   std::vector<Fault> faults_;
   std::vector<Interval> gateway_outages_;
   std::vector<Interval> proxy_outages_;
   std::vector<Interval> store_outages_;
-  std::vector<Interval> repair_outages_;  // No phone can gain a route in these. Ordered by start.
+  std::vector<Interval> overloads_;
+  std::vector<Interval> second_route_outages_;  // The cluster can offer no such route in these.
+  std::vector<Interval> third_route_outages_;
+  std::vector<ProxyChange> proxy_changes_;
   std::map<std::size_t, std::vector<ProxyFailure>> failures_by_proxy_;
   std::vector<Interval> quorum_losses_;
   std::vector<Interval> handshake_outages_;  // Proxies may admit no phone in these.

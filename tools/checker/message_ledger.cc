@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kMaxMessageRecordCount = 200;
 // A retransmission timeout exceeds the round-trip time by more than this.
 constexpr Duration kMaxRedundantCopyDelay = 50ms;
+// A message that is later has waited for a timeout, or as long in a queue.
+constexpr Duration kMinTimeout = 500ms;
 // No fault excuses a duplicate after this time.
 constexpr Duration kSummaryRetention = 3 * MessageLedger::kRetention;
 
@@ -46,6 +48,9 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     const bool is_same_receiver = std::exchange(entry->receiver_id, receiver_id) == receiver_id;
     if (entry->delivered_at == kNever) {
       entry->delivered_at = now;
+      const SentMessage& message = entry->message;
+      if (!entry->is_excluded && now - message.scheduled_at - message.network_delay > kMinTimeout)
+        routes_.record_late_delivery(now);
       end_flight(*entry);
       check_rejection(*entry);
       ++record_.counters[Counter::kMessagesDelivered];

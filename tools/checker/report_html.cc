@@ -43,6 +43,17 @@ std::vector<Chart> make_charts(const RunRecord& record) {
                        [&](const TimeBin& bin) { return bin.*count / bin_width_s; });
   };
 
+  Chart missing_routes{"Phones that lack a route, by cause"};
+  for (std::size_t index = 0; index < kMissingRouteCauseNames.size(); ++index) {
+    const auto count_phones = [&](const TimeBin& bin) { return bin.routes.phones_by_cause[index]; };
+    if (std::ranges::none_of(record.bins, count_phones)) continue;
+    missing_routes.series.push_back(
+        make_series(std::string(kMissingRouteCauseNames[index]), record.bins, count_phones));
+  }
+  const auto get_uplink_rate = [&](const TimeBin& bin) {
+    return bin.datagram_counts[Direction::kUplink] / bin_width_s;
+  };
+
   Chart cpu{"CPU (cores)"};
   Chart memory{"Resident memory (MB)"};
   for (const auto& [role, bins] : record.resources_by_role) {
@@ -58,6 +69,8 @@ std::vector<Chart> make_charts(const RunRecord& record) {
       {"Messages per second",
        {make_rate_series("sent", &TimeBin::sent_count),
         make_rate_series("undelivered", &TimeBin::undelivered_count)}},
+      {"Datagrams from phones per second", {make_series("sent", record.bins, get_uplink_rate)}},
+      missing_routes,
       {"Handshakes per second",
        {make_rate_series("established", &TimeBin::established_count),
         make_rate_series("refused", &TimeBin::refused_count)}},

@@ -29,6 +29,21 @@ Json make_resource_object(const std::string& role, const ResourceBin& bin) {
   return object;
 }
 
+Json make_route_object(const RouteCensus& census) {
+  Json causes = Json::object();
+  for (std::size_t index = 0; index < census.phones_by_cause.size(); ++index) {
+    if (census.phones_by_cause[index] > 0)
+      causes[std::string(kMissingRouteCauseNames[index])] = census.phones_by_cause[index];
+  }
+  return {{"phones_by_route_count", census.phones_by_route_count},
+          {"all_routes_percent", census.get_complete_percent()},
+          {"missing_route_causes", causes}};
+}
+
+Json make_peak_object(const std::optional<PacketRatePeak>& peak) {
+  return peak ? Json{{"ratio", peak->ratio}, {"start_s", to_seconds(peak->start)}} : Json();
+}
+
 Json make_event_array(const RunDescription& description, const RunRecord& record) {
   Json events = Json::array();
   for (const EventSummary& event : description.events) {
@@ -40,6 +55,7 @@ Json make_event_array(const RunDescription& description, const RunRecord& record
     Json& event = events.at(event_index);
     event["takeover_ms"] = make_takeover_object(samples.delays);
     event["repair_ms"] = make_delay_object(samples.repair_times);
+    event["third_route_ms"] = make_delay_object(samples.third_route_times);
     event["unrepaired_phones"] = samples.unrepaired_count;
     event["undelivered_takeover_samples"] = {
         {"uplink", samples.undelivered_counts[Direction::kUplink]},
@@ -144,6 +160,7 @@ Json make_time_series(const RunRecord& record) {
                   {"downlink_datagrams", bin.datagram_counts[Direction::kDownlink]},
                   {"fallback_streams", bin.fallback_stream_count},
                   {"abandoned_fallback_streams", bin.abandoned_stream_count},
+                  {"routes", make_route_object(bin.routes)},
                   {"added_delay_ms", make_delay_object(bin.added_delay)},
                   {"refusal_delay_ms", make_delay_object(bin.refusal_delay)},
                   {"generator_lag_ms", make_delay_object(bin.generator_lag)},
@@ -204,6 +221,9 @@ std::string format_json_report(const RunDescription& description, const RunResul
       {"takeover_ms", make_takeover_object(result.takeover)},
       {"repair_ms", make_delay_object(result.repair_times)},
       {"unrepaired_phones", result.unrepaired_count},
+      {"third_route_ms", make_delay_object(result.third_route_times)},
+      {"final_routes", make_route_object(record.final_routes)},
+      {"peak_packet_rate", make_peak_object(result.packet_rate_peak)},
       {"generator_lag_ms", make_delay_object(record.generator_lag)},
       {"proxy", make_resource_object("proxy", {})},
   };

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "checker/fault_timeline.h"
 #include "checker/report.h"
 
@@ -10,6 +12,35 @@ std::string describe_delays(const Histogram& histogram) {
   };
   return fmt::format("p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f}, max {:.1f} ms ({} samples)",
                      get_ms(0.5), get_ms(0.99), get_ms(0.999), get_ms(1), histogram.get_count());
+}
+
+std::string describe_routes(const RouteCensus& census) {
+  std::string text =
+      fmt::format("{:.2f}% of phones with all; {} with 0, 1, 2, 3", census.get_complete_percent(),
+                  fmt::join(census.phones_by_route_count, ", "));
+  std::string_view separator = "; missing: ";
+  for (std::size_t index = 0; index < census.phones_by_cause.size(); ++index) {
+    if (census.phones_by_cause[index] == 0) continue;
+    text += fmt::format("{}{} {}", std::exchange(separator, ", "), kMissingRouteCauseNames[index],
+                        census.phones_by_cause[index]);
+  }
+  return text;
+}
+
+void append_route_rows(const RunResult& result, std::vector<SummaryRow>& rows) {
+  const RunRecord& record = result.record;
+  const auto worst = std::ranges::max_element(
+      record.bins, {}, [](const TimeBin& bin) { return bin.routes.count_incomplete_phones(); });
+  rows.push_back(
+      {"fewest routes",
+       fmt::format("at {:g} s: {}", to_seconds((worst - record.bins.begin()) * record.bin_width),
+                   describe_routes(worst->routes))});
+  rows.push_back({"routes at the end", describe_routes(record.final_routes)});
+  if (const std::optional<PacketRatePeak>& peak = result.packet_rate_peak) {
+    rows.push_back(
+        {"peak packet rate", fmt::format("{:.2f} times the fault-free rate, in the 5 s from {:g} s",
+                                         peak->ratio, to_seconds(peak->start))});
+  }
 }
 
 // A run that ended early has no samples in its last bins.
@@ -59,7 +90,10 @@ void append_takeover_rows(const RunDescription& description, const RunRecord& re
     std::string repair = describe_delays(samples.repair_times);
     if (samples.unrepaired_count > 0)
       repair += fmt::format(", {} unrepaired", samples.unrepaired_count);
-    rows.push_back({"route repair", repair + suffix});
+    if (samples.repair_times.get_count() + samples.unrepaired_count > 0)
+      rows.push_back({"second route", repair + suffix});
+    if (samples.third_route_times.get_count() > 0)
+      rows.push_back({"third route", describe_delays(samples.third_route_times) + suffix});
     rows.push_back({"generator lag", describe_delays(get_event_lag(record, event)) + suffix});
   }
 }
@@ -143,6 +177,7 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
     rows.push_back({"with none excluded", describe_delays(record.unfiltered_added_delay)});
   }
   append_takeover_rows(description, record, rows);
+  append_route_rows(result, rows);
   append_call_rows(record, rows);
   if (result.goodput.overload > 0) {
     rows.push_back(

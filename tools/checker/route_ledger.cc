@@ -1,114 +1,153 @@
 #include "checker/route_ledger.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
 
+#include "protocol/timing.h"
+
 namespace sigedge::checker {
 namespace {
 
+using enum MissingRouteCause;
+
 // The time after which a failed proxy's lease has expired, and no new route list names it.
 constexpr Duration kMembershipUpdateTime = 20s;
-// An overload has ended if no phone has had a timeout for this long.
-constexpr Duration kMaxOverloadTimeoutGap = 2s;
-// The first retransmission timeout of an alert or a keepalive is at most this, and then doubles.
+// The first retransmission timeout of a keepalive is at most this, and then doubles.
 constexpr Duration kFirstLossDelay = 1s;
-constexpr int kMaxRepairLossCount = 5;
+constexpr int kMaxControlLossCount = 5;
+// Fewer can be datagrams that the proxy's link has lost.
+constexpr int kMinOvertakenCount = 3;
+// A third route that opens sooner after another phone's attempt may have been admitted before it.
+constexpr Duration kMaxRouteOpeningTime = 1s;
+
+std::chrono::milliseconds to_compact_time(RunTime time) {
+  return std::chrono::ceil<std::chrono::milliseconds>(std::max<RunTime>(time, 0s));
+}
 
 }  // namespace
 
-void PhoneRoutes::add_route(std::uint16_t proxy_index, bool is_answering,
-                            std::uint8_t timeout_count) {
-  if (count == kMaxCount) return;
-  if (is_answering) answering_mask |= 1U << count;
-  timeout_counts[count] = timeout_count;
-  proxy_indexes[count++] = proxy_index;
-}
-
-std::uint8_t PhoneRoutes::get_mask(std::size_t proxy_index) const {
-  std::uint8_t mask = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    if (proxy_indexes[index] == proxy_index) mask |= 1U << index;
-  }
-  return mask;
-}
-
-int PhoneRoutes::get_timeout_count(std::size_t proxy_index) const {
-  const std::uint8_t mask = get_mask(proxy_index);
-  return mask == 0 ? 0 : timeout_counts[std::countr_zero(mask)];
-}
-
 RouteLedger::RouteLedger(std::size_t phone_count, const Topology& topology, RunRecord& record)
     : record_(record),
-      open_route_count_(static_cast<int>(topology.get_open_route_count())),
-      keepalive_interval_(topology.keepalive_interval),
+      topology_(topology),
       timeline_(std::make_shared<FaultTimeline>(topology, std::vector<Fault>())),
       phones_(phone_count),
-      recovery_times_(topology.node_counts[Role::kProxy], -kNever) {}
+      proxies_(topology.node_counts[Role::kProxy]) {}
 
-void RouteLedger::record_proxy_failure(std::size_t event_index, RunTime now,
-                                       std::size_t proxy_index) {
-  changes_.push_back({now, proxy_index, event_index});
-  ongoing_failures_.push_back(changes_.back());
-  recovery_times_[proxy_index] = kNever;
+void RouteLedger::set_timeline(std::shared_ptr<const FaultTimeline> timeline) {
+  timeline_ = std::move(timeline);
+  next_change_time_ = -kNever;
 }
 
-void RouteLedger::record_recoveries(RunTime now) {
-  std::erase_if(ongoing_failures_, [&](const ProxyChange& change) {
-    const ProxyFailure* const failure =
-        timeline_->find_proxy_failure(change.proxy_index, change.time);
-    if (failure == nullptr || failure->recovery_start > now) return false;
-    recovery_times_[change.proxy_index] = failure->recovery_start;
-    if (!failure->is_crash && !failure->loses_address_hints)
-      changes_.push_back({now, change.proxy_index});
-    return true;
-  });
-  detect_overload_end(now);
-  check_overload_recovery(now);
+void RouteLedger::set_failure_event(std::size_t proxy_index, std::size_t event_index) {
+  proxies_[proxy_index].failure_event = event_index;
 }
 
-void RouteLedger::record_routes(std::uint32_t phone_index, RunTime now, const PhoneRoutes& routes) {
-  PhoneState& phone = apply_changes(phone_index);
-  if (phone.routes == routes) return;
-  record_timeouts(phone, now, routes);
-  std::uint8_t failed_mask = 0;
-  for (std::size_t index = 0; index < phone.routes.count; ++index) {
-    if ((phone.failed_mask >> index & 1) != 0)
-      failed_mask |= routes.get_mask(phone.routes.proxy_indexes[index]);
-  }
-  phone.routes = routes;
-  phone.failed_mask = failed_mask;
-  check_repair(phone_index, now);
+void RouteLedger::advance_time(RunTime now) {
+  now_ = now;
+  if (now >= next_change_time_) read_proxy_changes(now);
+  continue_census(now);
 }
 
-void RouteLedger::record_answer(std::uint32_t phone_index, RunTime now, std::size_t proxy_index,
-                                RunTime sent_at) {
-  PhoneState& phone = apply_changes(phone_index);
-  if (phone.failed_mask == 0 || sent_at < recovery_times_[proxy_index]) return;
-  phone.failed_mask &= ~phone.routes.get_mask(proxy_index);
-  check_repair(phone_index, now);
-}
-
-void RouteLedger::record_datagram_loss(std::uint32_t phone_index, bool delays_repair) {
-  PhoneState& phone = apply_changes(phone_index);
-  phone.has_lost_datagram = true;
-  if (delays_repair && phone.repair_loss_count < kMaxRepairLossCount) ++phone.repair_loss_count;
-}
-
-void RouteLedger::record_lost_mapping(std::uint32_t phone_index) {
-  PhoneState& phone = apply_changes(phone_index);
-  if (!phone.is_repairing()) return;
-  phone.has_lost_mapping = true;
-  phone.repair_delay = std::chrono::ceil<std::chrono::milliseconds>(keepalive_interval_);
-}
-
-void RouteLedger::record_uplink(std::uint32_t phone_index, RunTime now) {
+void RouteLedger::record_flow(std::uint32_t phone_index, RunTime now,
+                              const ListedProxies& listed_proxies, Duration nat_timeout) {
+  record_flow_end(phone_index, now);
   PhoneState& phone = phones_[phone_index];
-  if (!phone.has_lost_mapping || !phone.is_repairing()) return;
-  phone.has_lost_mapping = false;
-  phone.repair_delay = std::chrono::ceil<std::chrono::milliseconds>(
-      std::min(now - changes_[phone.repair_change_index].time, keepalive_interval_));
+  phone.has_flow = true;
+  phone.cause = kNewFlow;
+  phone.listed_proxies = listed_proxies;
+  phone.mapping_timeout = to_compact_time(
+      std::min(nat_timeout, timing::compute_idle_timeout(topology_.keepalive_interval)));
+  start_repair(phone, now);
+}
+
+void RouteLedger::record_flow_end(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = update_phone(phone_index, now);
+  judge_repair(phone_index, now);
+  phone = {.applied_change_count = phone.applied_change_count,
+           .was_complete = phone.was_complete,
+           .has_open_blackout = phone.has_open_blackout};
+}
+
+void RouteLedger::record_uplink(std::uint32_t phone_index, RunTime now, std::uint16_t proxy_index,
+                                std::uint8_t socket_index) {
+  PhoneState& phone = update_phone(phone_index, now);
+  if (phone.awaits_uplink) {
+    phone.awaits_uplink = false;
+    start_repair(phone, std::min<RunTime>(now, phone.repair_start + topology_.keepalive_interval));
+  }
+  Route* route = find_route(phone, proxy_index);
+  if (route == nullptr) {
+    route = std::ranges::min_element(phone.routes, {}, [](const Route& candidate) {
+      return std::pair(candidate.is_validated && candidate.has_mapping, candidate.sent_at);
+    });
+    *route = {.proxy_index = proxy_index};
+  } else if (!route->is_validated && phone.route_count == 1 &&
+             proxies_[proxy_index].third_route_opened_at > route->sent_at + kMaxRouteOpeningTime) {
+    phone.overtaken_count = std::min(phone.overtaken_count + 1, kMinOvertakenCount);
+  }
+
+  if (route->socket_index != socket_index) {
+    if (route->is_validated && route->has_mapping) return;  // A probe of the other transport.
+    route->is_validated = false;
+  }
+  route->sent_at = to_compact_time(now);
+  if (route->has_mapping) return;
+  route->has_mapping = true;
+  update_route_count(phone_index, now, kLostMapping);
+}
+
+void RouteLedger::record_close(std::uint32_t phone_index, RunTime now, std::uint16_t proxy_index) {
+  if (Route* const route = find_route(update_phone(phone_index, now), proxy_index)) {
+    *route = {};
+    update_route_count(phone_index, now, kClosed);
+  }
+}
+
+void RouteLedger::record_downlink(std::uint32_t phone_index, RunTime now,
+                                  const RouteEvidence& evidence) {
+  PhoneState& phone = update_phone(phone_index, now);
+  if (evidence.listed_proxies) phone.listed_proxies = *evidence.listed_proxies;
+  ProxyState& proxy = proxies_[evidence.proxy_index];
+  Route* const route = find_route(phone, evidence.proxy_index);
+  if (route == nullptr || evidence.epoch_hash == proxy.ended_epoch_hash) return;
+  proxy.epoch_hash = evidence.epoch_hash;
+
+  const int previous_count = phone.route_count;
+  if (evidence.is_validated) {
+    route->socket_index = evidence.socket_index;
+    if (route->is_validated) return;
+    route->is_validated = true;
+    route->is_crashed = false;
+  } else if (evidence.is_challenge && route->socket_index == evidence.socket_index) {
+    route->is_validated = false;
+  } else {
+    return;
+  }
+  const bool is_new_route = phone.cause != kChallenged && phone.cause != kLostMapping;
+  update_route_count(phone_index, now, kChallenged);
+  if (is_new_route && previous_count == 2 && phone.route_count == 3)
+    proxy.third_route_opened_at = now;
+}
+
+void RouteLedger::record_rebinding(std::uint32_t phone_index, RunTime now,
+                                   std::uint8_t kept_socket_index) {
+  for (Route& route : update_phone(phone_index, now).routes) {
+    if (route.socket_index != kept_socket_index) route.has_mapping = false;
+  }
+  update_route_count(phone_index, now, kLostMapping);
+}
+
+void RouteLedger::record_control_loss(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = update_phone(phone_index, now);
+  if (phone.control_loss_count < kMaxControlLossCount) ++phone.control_loss_count;
+}
+
+void RouteLedger::record_late_delivery(RunTime now) {
+  const Duration elapsed = now - timeline_->find_latest_overload_end(now);
+  if (elapsed <= kOverloadRecoveryTime) backlog_time_ = std::max(backlog_time_, elapsed);
 }
 
 void RouteLedger::record_link_outage(std::uint32_t phone_index, const Interval& outage) {
@@ -131,30 +170,33 @@ RunTime RouteLedger::extend_by_link_outages(std::uint32_t phone_index, Interval 
   return interval.end;
 }
 
-void RouteLedger::forget_routes(std::uint32_t phone_index) {
-  PhoneState& phone = apply_changes(phone_index);
-  phone = {.applied_change_count = phone.applied_change_count,
-           .latest_loss_index = phone.latest_loss_index};
+void RouteLedger::finish_run(RunTime now) {
+  read_proxy_changes(now);
+  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
+    add_to_census(phone_index, now, record_.final_routes);
+    judge_repair(phone_index, now);
+    const PhoneState& phone = phones_[phone_index];
+    if (phone.repair_event != kNoIndex && phone.route_count < topology_.get_message_route_count())
+      ++record_.takeover_by_event[phone.repair_event].unrepaired_count;
+  }
 }
 
-void RouteLedger::finish_run(RunTime now) {
-  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
-    const PhoneState& phone = apply_changes(phone_index);
-    if (!phone.is_repairing()) continue;
-    ++record_.takeover_by_event[*changes_[phone.repair_change_index].failure_event]
-          .unrepaired_count;
-    judge_repair(phone_index, now);
-  }
+int RouteLedger::count_routes(std::uint32_t phone_index, RunTime now) {
+  return update_phone(phone_index, now).route_count;
+}
+
+bool RouteLedger::has_kept_route(std::uint32_t phone_index, RunTime now) {
+  return update_phone(phone_index, now).has_kept_route;
 }
 
 std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, Direction direction,
                                                      RunTime scheduled_at) {
-  apply_changes(phone_index);
-  const History history = compute_history(phone_index);
-  for (const auto& [exemption, interval] : history.exemptions) {
-    // A phone that sends opens a route itself.
-    if (exemption == Exemption::kNoOpenRoute && direction == Direction::kUplink) continue;
-    if (interval.overlaps({scheduled_at, scheduled_at + kDeliveryBound})) return exemption;
+  update_phone(phone_index, now_);
+  if (const auto entry = blackouts_.find(phone_index); entry != blackouts_.end()) {
+    const Interval flight{scheduled_at, scheduled_at + kDeliveryBound};
+    for (const Blackout& blackout : entry->second) {
+      if (const auto exemption = find_exemption(blackout, direction, flight)) return exemption;
+    }
   }
   if (are_routes_overloaded(phone_index, get_overload_window(scheduled_at)))
     return Exemption::kOverload;
@@ -162,209 +204,245 @@ std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, 
 }
 
 bool RouteLedger::are_routes_overloaded(std::uint32_t phone_index, const Interval& interval) const {
-  const PhoneRoutes& routes = phones_[phone_index].routes;
-  const auto used_proxies =
-      std::span(routes.proxy_indexes).first(std::min<int>(routes.count, open_route_count_));
-  const auto is_overloaded = [&](std::size_t index) {
+  const auto listed = phones_[phone_index].listed_proxies.get_indexes();
+  const auto used = listed.first(std::min<int>(listed.size(), topology_.get_message_route_count()));
+  return !used.empty() && std::ranges::all_of(used, [&](std::size_t index) {
     return timeline_->is_overloaded({Role::kProxy, index}, interval);
-  };
-  return !used_proxies.empty() && std::ranges::all_of(used_proxies, is_overloaded);
+  });
 }
 
-RouteLedger::PhoneState& RouteLedger::apply_changes(std::uint32_t phone_index) {
-  PhoneState& phone = phones_[phone_index];
-  for (; phone.applied_change_count < changes_.size(); ++phone.applied_change_count) {
-    const ProxyChange& change = changes_[phone.applied_change_count];
-    const std::uint8_t mask = phone.routes.get_mask(change.proxy_index);
-    if (mask == 0) continue;
-    if (!change.failure_event) {
-      phone.failed_mask &= ~mask;
-      check_repair(phone_index, change.time);
-      continue;
+void RouteLedger::read_proxy_changes(RunTime now) {
+  next_change_time_ = kNever;
+  for (const ProxyChange& change : timeline_->get_proxy_changes()) {
+    ProxyState& proxy = proxies_[change.proxy_index];
+    if (change.time <= proxy.changed_at) continue;
+    if (change.time > now) {
+      next_change_time_ = change.time;
+      break;
     }
-    route_losses_.push_back(phone);
-    phone.latest_loss_index = route_losses_.size() - 1;
-    phone.failed_mask |= mask;
-    if (!phone.is_repairing() && (mask & get_used_mask(phone.routes)) != 0 &&
-        std::popcount(phone.get_open_mask()) < open_route_count_) {
-      phone.repair_change_index = phone.applied_change_count;
-      phone.has_lost_mapping = false;
-      phone.repair_delay = 0s;
-      phone.repair_loss_count = 0;
+    proxy.changed_at = change.time;
+    if (change.loses_flows()) proxy.ended_epoch_hash = proxy.epoch_hash;
+    std::vector<bool> stopped_proxies =
+        changes_.empty() ? std::vector<bool>(proxies_.size()) : changes_.back().stopped_proxies;
+    stopped_proxies[change.proxy_index] = change.kind != ProxyChange::Kind::kReturn;
+    changes_.push_back({change, proxy.failure_event, std::move(stopped_proxies)});
+  }
+  has_three_zones_ = timeline_->has_three_zones(now);
+}
+
+// Visits every phone once in each bin, evenly spread over it.
+void RouteLedger::continue_census(RunTime now) {
+  const double elapsed_bin_count = now >= record_.duration
+                                       ? static_cast<double>(record_.bins.size())
+                                       : to_seconds(now) / to_seconds(record_.bin_width);
+  const auto end_position = static_cast<std::uint64_t>(elapsed_bin_count * phones_.size());
+  while (census_position_ < end_position) {
+    RouteCensus& census = record_.bins[census_position_ / phones_.size()].routes;
+    for (std::size_t index = census_position_ % phones_.size();
+         index < phones_.size() && census_position_ < end_position; ++index, ++census_position_) {
+      add_to_census(index, now, census);
     }
   }
+}
+
+void RouteLedger::add_to_census(std::uint32_t phone_index, RunTime now, RouteCensus& census) {
+  const PhoneState& phone = update_phone(phone_index, now);
+  ++census.phones_by_route_count[phone.route_count];
+  if (phone.route_count >= topology_.route_count) return;
+  const bool lacks_zone = phone.route_count == 2 && !has_three_zones_;
+  ++census.phones_by_cause[static_cast<std::size_t>(lacks_zone ? kTooFewZones : phone.cause)];
+}
+
+RouteLedger::PhoneState& RouteLedger::update_phone(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = phones_[phone_index];
+  while (phone.applied_change_count < changes_.size()) apply_next_change(phone_index);
+  expire_mappings(phone_index, now);
   return phone;
 }
 
-void RouteLedger::record_timeouts(PhoneState& phone, RunTime now, const PhoneRoutes& routes) {
-  bool has_timeout = false;
-  for (const std::size_t proxy_index : std::span(routes.proxy_indexes).first(routes.count)) {
-    has_timeout |=
-        recovery_times_[proxy_index] != kNever &&
-        routes.get_timeout_count(proxy_index) > phone.routes.get_timeout_count(proxy_index);
-  }
-  if (!has_timeout) return;
-  if (!phone.has_lost_datagram) latest_timeout_at_ = now;
-  phone.has_lost_datagram = false;
-}
-
-void RouteLedger::detect_overload_end(RunTime now) {
-  const RunTime cause_end = timeline_->find_overload_cause_end(overload_cause_end_);
-  const RunTime latest_end = cause_end + kOverloadRecoveryTime;
-  const RunTime end = std::clamp(latest_timeout_at_, cause_end, latest_end);
-  if (now < std::min(end + kMaxOverloadTimeoutGap, latest_end)) return;
-  overload_cause_end_ = cause_end;
-  overload_end_ = overload_recovery_deadline_ = end;
-  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
-    PhoneState& phone = apply_changes(phone_index);
-    phone.is_recovering =
-        phone.routes.count > 0 && std::popcount(phone.get_open_mask()) < open_route_count_;
-  }
-}
-
-void RouteLedger::check_overload_recovery(RunTime now) {
-  if (now <= overload_recovery_deadline_) return;
-  overload_recovery_deadline_ =
-      std::min(timeline_->compute_keepalive_deadline(overload_end_), now + 1s);
-  if (now <= overload_recovery_deadline_) return;
-
-  const Interval recovery{overload_end_, std::exchange(overload_recovery_deadline_, kNever)};
-  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
-    const PhoneState& phone = apply_changes(phone_index);
-    // A repair after a proxy's failure has its own deadline.
-    if (!phone.is_recovering || phone.is_repairing() ||
-        extend_by_link_outages(phone_index, recovery) > now)
-      continue;
-    record_.add_phone_violation(
-        "P2: a phone's routes did not recover in time after an overload",
-        {phone_index,
-         {overload_end_, now},
-         fmt::format("it ended at {:.1f} s; phone {} at {:.1f} s", to_seconds(overload_end_),
-                     phone_index, to_seconds(now))});
-  }
-}
-
-void RouteLedger::check_repair(std::uint32_t phone_index, RunTime now) {
+void RouteLedger::apply_next_change(std::uint32_t phone_index) {
   PhoneState& phone = phones_[phone_index];
-  if (std::popcount(phone.get_open_mask()) < open_route_count_) return;
-  phone.is_recovering = false;
-  if (!phone.is_repairing()) return;
-  const ProxyChange& change = changes_[phone.repair_change_index];
-  record_.takeover_by_event[*change.failure_event].repair_times.add_value(now - change.time);
-  judge_repair(phone_index, now);
-  phone.repair_change_index = kNoIndex;
+  const AppliedChange& applied = changes_[phone.applied_change_count];
+  const ProxyChange& change = applied.change;
+  expire_mappings(phone_index, change.time);
+  ++phone.applied_change_count;
+  Route* const route = find_route(phone, change.proxy_index);
+  if (route != nullptr && change.loses_flows()) {
+    route->is_crashed |= route->is_validated && change.is_failure();
+    route->is_validated = false;
+  }
+  if ((route == nullptr || !route->has_mapping) &&
+      !absl::c_linear_search(phone.listed_proxies.get_indexes(), change.proxy_index)) {
+    return;
+  }
+
+  const int previous_count = phone.route_count;
+  update_route_count(phone_index, change.time, change.is_failure() ? kProxyFailure : kProxyDrain);
+  if (change.kind == ProxyChange::Kind::kReturn) return;
+  // The route that the phone was about to open may have failed.
+  judge_repair(phone_index, change.time);
+  if (!phone.is_overdue && change.time > phone.repair_start) start_repair(phone, change.time);
+  if (!change.is_failure() || phone.route_count == previous_count) return;
+  if (phone.route_count == 0 && !phone.is_overdue) add_blackout(phone_index, change.time);
+  if (get_repair_goal(phone.route_count) != get_repair_goal(previous_count) ||
+      phone.repair_event == kNoIndex) {
+    phone.repair_event = phone.route_count < topology_.route_count ? applied.event_index : kNoIndex;
+    phone.failed_at = to_compact_time(change.time);
+  }
+}
+
+void RouteLedger::expire_mappings(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = phones_[phone_index];
+  while (true) {
+    Route* oldest = nullptr;
+    for (Route& route : phone.routes) {
+      if (route.has_mapping && (oldest == nullptr || route.sent_at < oldest->sent_at))
+        oldest = &route;
+    }
+    if (oldest == nullptr || now <= oldest->sent_at + phone.mapping_timeout) return;
+    oldest->has_mapping = false;
+    update_route_count(phone_index, oldest->sent_at + phone.mapping_timeout, kLostMapping);
+  }
+}
+
+void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
+                                     MissingRouteCause cause) {
+  PhoneState& phone = phones_[phone_index];
+  const int count = count_working_routes(phone);
+  if (count == phone.route_count) return;
+  const bool is_loss = count < phone.route_count;
+  if (is_loss) phone.cause = cause;
+
+  if (get_repair_goal(count) != get_repair_goal(phone.route_count)) {
+    judge_repair(phone_index, now);
+    start_repair(phone, now);
+    if (!is_loss) phone.is_overdue = false;
+    if (!is_loss && phone.repair_event != kNoIndex) {
+      TakeoverSamples& samples = record_.takeover_by_event[phone.repair_event];
+      (count == 3 ? samples.third_route_times : samples.repair_times)
+          .add_value(now - phone.failed_at);
+      if (count >= topology_.route_count) phone.repair_event = kNoIndex;
+    }
+  }
+  phone.route_count = count;
+  phone.awaits_uplink = count == 0 && cause == kLostMapping;
+  if (count == 0) phone.has_kept_route = false;
+  if (count > 0 && phone.has_open_blackout) {
+    phone.has_open_blackout = false;
+    blackouts_[phone_index].back().interval.end = now;
+  }
+  if (count >= topology_.get_possible_route_count()) {
+    phone.has_kept_route = true;
+    if (!phone.was_complete) ++once_complete_count_;
+    phone.was_complete = true;
+  }
+}
+
+int RouteLedger::count_working_routes(const PhoneState& phone) const {
+  int route_count = 0;
+  unsigned zone_mask = 0;
+  for (const Route& route : phone.routes) {
+    if (!route.is_validated || !route.has_mapping ||
+        (phone.applied_change_count > 0 &&
+         changes_[phone.applied_change_count - 1].stopped_proxies[route.proxy_index])) {
+      continue;
+    }
+    ++route_count;
+    zone_mask |= 1U << (route.proxy_index % topology_.zone_count);
+  }
+  const bool spans_zones = topology_.zone_count < 3 || std::popcount(zone_mask) >= 3;
+  return std::min({route_count, spans_zones ? 3 : 2, topology_.route_count});
+}
+
+int RouteLedger::get_repair_goal(int route_count) const {
+  return std::max(route_count + 1, topology_.get_message_route_count());
+}
+
+void RouteLedger::start_repair(PhoneState& phone, RunTime now) {
+  phone.repair_start = to_compact_time(now);
+  phone.control_loss_count = phone.overtaken_count = 0;
 }
 
 void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
-  const PhoneState& phone = phones_[phone_index];
-  const ProxyChange& change = changes_[phone.repair_change_index];
-  const ProxyFailure* const failure =
-      timeline_->find_proxy_failure(change.proxy_index, change.time);
-  if (failure == nullptr || now <= failure->repair_deadline) return;
-  const RunTime deadline =
-      extend_repair(phone_index, phone, compute_history(phone_index).repair_deadline);
-  if (now <= deadline) return;
+  PhoneState& phone = phones_[phone_index];
+  if (!phone.has_flow || phone.is_overdue || phone.route_count >= topology_.route_count) return;
+  const bool is_third = phone.route_count == 2;
+  const Duration interval = topology_.keepalive_interval;
+  const RunTime start = phone.repair_start + (phone.awaits_uplink ? interval : 0s);
+  if (now <= start + (is_third ? get_third_route_time(interval) : get_second_route_time(interval)))
+    return;
+
+  const RunTime postponed = is_third
+                                ? timeline_->compute_third_route_deadline(start, backlog_time_)
+                                : timeline_->compute_second_route_deadline(start, backlog_time_);
+  const Duration loss_delay = kFirstLossDelay * ((1 << phone.control_loss_count) - 1);
+  const RunTime deadline = extend_by_link_outages(phone_index, {start, postponed + loss_delay});
+  const bool is_overtaken =
+      phone.overtaken_count == kMinOvertakenCount && phone.control_loss_count == 0;
+  if (now <= deadline && !is_overtaken) return;
+
+  phone.is_overdue = true;
+  std::string rule = "P2: a proxy admitted third routes ahead of a phone's second";
+  if (now > deadline) {
+    constexpr std::array kOrdinals = {"first", "second", "third"};
+    rule = fmt::format("P2: a phone got no {} route in time",
+                       kOrdinals.at(get_repair_goal(phone.route_count) - 1));
+  }
   record_.add_phone_violation(
-      "P2: a phone's routes were not repaired in time",
-      {phone_index,
-       {change.time, now},
-       fmt::format("phone {} took {:.1f} s or more after proxy:{} failed at "
-                   "{:.3f} s, expected at most {:.1f} s",
-                   phone_index, to_seconds(now - change.time), change.proxy_index,
-                   to_seconds(change.time), to_seconds(deadline - change.time))});
+      rule, {phone_index,
+             {phone.repair_start, now},
+             fmt::format("phone {} waited {:.1f} s or more from {:.3f} s ({}), expected at most "
+                         "{:.1f} s",
+                         phone_index, to_seconds(now - start), to_seconds(start),
+                         kMissingRouteCauseNames[static_cast<std::size_t>(phone.cause)],
+                         to_seconds(deadline - start))});
 }
 
-std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {
-  return routes.answering_mask | ((1U << open_route_count_) - 1);
-}
-
-RunTime RouteLedger::extend_repair(std::uint32_t phone_index, const PhoneState& phone,
-                                   RunTime deadline) const {
-  if (!phone.is_repairing()) return deadline;
-  const RunTime start = changes_[phone.repair_change_index].time;
-  if (overload_end_ > overload_cause_end_ &&
-      Interval{start, deadline}.contains({overload_cause_end_, overload_cause_end_})) {
-    deadline = std::max(deadline, timeline_->compute_keepalive_deadline(overload_end_));
+void RouteLedger::add_blackout(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = phones_[phone_index];
+  Blackout blackout{.interval = {now}, .listed_proxies = phone.listed_proxies};
+  for (const Route& route : phone.routes) {
+    if (route.has_mapping && (route.is_validated || route.is_crashed))
+      blackout.lost_proxies.push_back(route.proxy_index);
   }
-  deadline += kFirstLossDelay * ((1 << phone.repair_loss_count) - 1);
-  return extend_by_link_outages(phone_index, {start, deadline + phone.repair_delay});
+  blackouts_[phone_index].push_back(std::move(blackout));
+  phone.has_open_blackout = true;
 }
 
-RouteLedger::History RouteLedger::compute_history(std::uint32_t phone_index) const {
-  std::vector<const PhoneState*> losses;
-  for (std::uint32_t index = phones_[phone_index].latest_loss_index; index != kNoIndex;
-       index = route_losses_[index].latest_loss_index) {
-    losses.push_back(&route_losses_[index]);
-  }
-  History history;
-  std::for_each(losses.rbegin(), losses.rend(),
-                [&](const PhoneState* loss) { add_route_loss(phone_index, *loss, history); });
-  return history;
-}
-
-void RouteLedger::add_route_loss(std::uint32_t phone_index, const PhoneState& phone,
-                                 History& history) const {
-  const ProxyChange& change = changes_[phone.applied_change_count];
-  const ProxyFailure* const failure =
-      timeline_->find_proxy_failure(change.proxy_index, change.time);
-  if (failure == nullptr) return;
-  const RunTime start = failure->interval.start;
-  const auto add_failure = [&](std::size_t proxy_index, const ProxyFailure& added) {
-    const bool is_used = (phone.routes.get_mask(proxy_index) & get_used_mask(phone.routes)) != 0;
-    if (is_used || phone.is_repairing())
-      history.repair_deadline = std::max(history.repair_deadline, added.repair_deadline);
-    if ((phone.routes.get_mask(proxy_index) & phone.get_open_mask()) != 0 ||
-        history.return_times.contains(proxy_index)) {
-      RunTime& return_time = history.return_times[proxy_index];
-      return_time = std::max(return_time, added.loses_address_hints ? kNever : added.interval.end);
-    }
+std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, Direction direction,
+                                                     const Interval& flight) const {
+  if (!blackout.interval.overlaps(flight)) return std::nullopt;
+  const RunTime start = blackout.interval.start;
+  const auto covers_flight = [&](RunTime end) {
+    return end > start && flight.overlaps({start, end});
   };
 
-  if (!phone.is_repairing()) {
-    history.repair_deadline = -kNever;
-    history.return_times.clear();
-    // A new flow's route list can name a proxy that has just failed.
-    for (const std::size_t index :
-         std::span(phone.routes.proxy_indexes).first(phone.routes.count)) {
-      const ProxyFailure* const earlier = find_ongoing_failure(index, start);
-      if (earlier != nullptr && earlier != failure) add_failure(index, *earlier);
-    }
+  RunTime list_return_time =
+      timeline_->compute_second_route_deadline(start + kMembershipUpdateTime);
+  for (const std::size_t index : blackout.listed_proxies.get_indexes()) {
+    const ProxyFailure* const failure = timeline_->find_ongoing_failure(index, start);
+    list_return_time =
+        std::min(list_return_time, failure == nullptr ? start : failure->interval.end);
   }
-  const bool may_lack_standby =
-      open_route_count_ == 1 || start <= extend_repair(phone_index, phone, history.repair_deadline);
-  if (phone.is_repairing() && !may_lack_standby) return;  // An overdue repair excuses nothing.
+  if (covers_flight(list_return_time)) return Exemption::kNoRoute;
 
-  add_failure(change.proxy_index, *failure);
-  const bool has_open_route =
-      (phone.get_open_mask() & ~phone.routes.get_mask(change.proxy_index)) != 0;
-  if (may_lack_standby && !has_open_route) add_exemptions(phone.routes, start, history);
-}
-
-// The phone lost its last open route at `start`.
-void RouteLedger::add_exemptions(const PhoneRoutes& routes, RunTime start, History& history) const {
-  RunTime route_return_time = timeline_->compute_keepalive_deadline(start + kMembershipUpdateTime);
-  for (const std::size_t index : std::span(routes.proxy_indexes).first(routes.count)) {
-    const ProxyFailure* const failure = find_ongoing_failure(index, start);
-    route_return_time =
-        std::min(route_return_time, failure == nullptr ? start : failure->interval.end);
-  }
-  if (route_return_time > start)
-    history.exemptions.push_back({Exemption::kNoRoute, {start, route_return_time}});
-
-  Interval gap{start, std::max(timeline_->compute_keepalive_deadline(start), route_return_time)};
-  history.repair_deadline = std::max(history.repair_deadline, gap.end);
+  RunTime end = std::max(timeline_->compute_second_route_deadline(start), list_return_time);
   for (const Interval& outage : timeline_->get_store_outages()) {
-    if (!outage.overlaps(gap)) continue;
-    history.exemptions.push_back(
-        {Exemption::kNoRecord, {std::max(start, outage.start), outage.end}});
+    if (outage.overlaps({start, end}) && outage.overlaps(flight)) return Exemption::kNoRecord;
   }
-  for (const auto& [proxy_index, time] : history.return_times) gap.end = std::min(gap.end, time);
-  if (gap.end > start) history.exemptions.emplace_back(Exemption::kNoOpenRoute, gap);
+  // A phone that sends opens a route itself.
+  if (direction == Direction::kUplink) return std::nullopt;
+  for (const std::size_t index : blackout.lost_proxies) {
+    const ProxyFailure* const failure = timeline_->find_ongoing_failure(index, start);
+    if (failure != nullptr && !failure->loses_address_hints)
+      end = std::min(end, failure->interval.end);
+  }
+  return covers_flight(end) ? std::optional(Exemption::kNoOpenRoute) : std::nullopt;
 }
 
-const ProxyFailure* RouteLedger::find_ongoing_failure(std::size_t proxy_index, RunTime time) const {
-  const ProxyFailure* const failure = timeline_->find_proxy_failure(proxy_index, time);
-  return failure != nullptr && failure->interval.start <= time ? failure : nullptr;
+RouteLedger::Route* RouteLedger::find_route(PhoneState& phone, std::size_t proxy_index) {
+  const auto route = std::ranges::find(phone.routes, proxy_index, &Route::proxy_index);
+  return route == phone.routes.end() ? nullptr : &*route;
 }
 
 }  // namespace sigedge::checker

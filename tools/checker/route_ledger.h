@@ -1,159 +1,174 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "checker/fault_timeline.h"
+#include "checker/route_evidence.h"
 
 namespace sigedge::checker {
 
-// A phone's routes in its order of preference, by proxy index.
-struct PhoneRoutes {
-  static constexpr std::size_t kMaxCount = 6;
-
-  std::array<std::uint16_t, kMaxCount> proxy_indexes{};
-  std::array<std::uint8_t, kMaxCount> timeout_counts{};  // Since the latest reply.
-  std::uint8_t count = 0;
-  std::uint8_t answering_mask = 0;  // What the phone believes. Bit i is route i.
-
-  friend bool operator==(const PhoneRoutes&, const PhoneRoutes&) = default;
-
-  // Ignores the routes beyond kMaxCount.
-  void add_route(std::uint16_t proxy_index, bool is_answering, std::uint8_t timeout_count = 0);
-  // Returns the bit of the route through `proxy_index`, or 0.
-  [[nodiscard]] std::uint8_t get_mask(std::size_t proxy_index) const;
-  [[nodiscard]] int get_timeout_count(std::size_t proxy_index) const;
-};
-
-// Follows the routes of one thread's phones. It measures and checks the time until a phone has
-// replaced a failed route, and decides for single phones when a condition of P2 was missing.
+// Follows the working routes of one thread's phones from their datagrams and the injected faults,
+// never from a client's state. It checks P2's table, counts the phones that lack routes, and
+// decides for single phones when a condition of P2 was missing.
 //
-// A route is open if the phone believes that it answers, and its proxy has not failed since it did.
-// A phone without an open route is exempt only if injected faults explain that, so a client that
-// keeps no standby gains nothing. A failure is applied to each phone when that is next used,
-// because a pass over all phones would delay the takeover that is being measured. Not thread-safe.
+// A route works while its proxy serves, has shown that it has validated the phone's address, and
+// the NAT admits it. Three routes count as two unless they are in three zones, so the first two
+// rows of the table hold for every phone that counts as having three. A fault is applied to each
+// phone when that is next used, because a pass over all phones would delay the takeover that is
+// being measured. Times before the run count as 0. Not thread-safe.
 class RouteLedger {
  public:
   // `record` must outlive the ledger.
   RouteLedger(std::size_t phone_count, const Topology& topology, RunRecord& record);
 
-  void set_timeline(std::shared_ptr<const FaultTimeline> timeline) {
-    timeline_ = std::move(timeline);
-  }
+  void set_timeline(std::shared_ptr<const FaultTimeline> timeline);
   [[nodiscard]] const FaultTimeline& get_timeline() const { return *timeline_; }
 
-  // Call it before the fault is injected.
-  void record_proxy_failure(std::size_t event_index, RunTime now, std::size_t proxy_index);
-  // Notices the proxies whose failure or overload has ended. Call it frequently.
-  void record_recoveries(RunTime now);
+  // Attributes the repairs after the proxy's next failure to `event_index`.
+  void set_failure_event(std::size_t proxy_index, std::size_t event_index);
+  // Notices the timeline's changes, and continues the census of the current time bin. Call it
+  // frequently.
+  void advance_time(RunTime now);
 
-  // Call it whenever the routes may have changed.
-  void record_routes(std::uint32_t phone_index, RunTime now, const PhoneRoutes& routes);
-  // A datagram that left the proxy at `sent_at` showed that the route works.
-  void record_answer(std::uint32_t phone_index, RunTime now, std::size_t proxy_index,
-                     RunTime sent_at);
-  // The access network lost a datagram of the phone, so its next timeout shows no overload. With
-  // `delays_repair`, its current repair gets the time of one more retransmission.
-  void record_datagram_loss(std::uint32_t phone_index, bool delays_repair = false);
-  // A datagram found no mapping at the phone's NAT. No proxy can reach the phone until it sends, so
-  // its current repair starts only then, or one keepalive interval later.
-  void record_lost_mapping(std::uint32_t phone_index);
-  void record_uplink(std::uint32_t phone_index, RunTime now);
+  // The NAT forgets a mapping `nat_timeout` after its latest uplink datagram.
+  void record_flow(std::uint32_t phone_index, RunTime now, const ListedProxies& listed_proxies,
+                   Duration nat_timeout);
+  void record_flow_end(std::uint32_t phone_index, RunTime now);
+  // These are for the datagrams of the phone's newest flow.
+  void record_uplink(std::uint32_t phone_index, RunTime now, std::uint16_t proxy_index,
+                     std::uint8_t socket_index);
+  void record_close(std::uint32_t phone_index, RunTime now, std::uint16_t proxy_index);
+  void record_downlink(std::uint32_t phone_index, RunTime now, const RouteEvidence& evidence);
+
+  // The NAT has dropped the phone's mappings, which ends every route but those on `kept_socket`.
+  void record_rebinding(std::uint32_t phone_index, RunTime now, std::uint8_t kept_socket_index);
+  // The access network lost a control datagram, so the current repair gets one more timeout.
+  void record_control_loss(std::uint32_t phone_index, RunTime now);
+  // A message has waited for a timeout. Just after an overload, that shows a remaining backlog.
+  void record_late_delivery(RunTime now);
   // The phone's own link carries nothing during `outage`. A repeated call has no effect.
   void record_link_outage(std::uint32_t phone_index, const Interval& outage);
   [[nodiscard]] std::span<const Interval> get_link_outages(std::uint32_t phone_index) const;
   // Returns the end of `interval`, plus twice the length of each link outage that interrupts it.
   [[nodiscard]] RunTime extend_by_link_outages(std::uint32_t phone_index, Interval interval) const;
-  // The phone has dropped its flow.
-  void forget_routes(std::uint32_t phone_index);
-  // Judges the repairs that are incomplete at `now`.
+
+  // Judges the repairs that are incomplete at `now`, and takes the final census.
   void finish_run(RunTime now);
 
+  [[nodiscard]] int count_routes(std::uint32_t phone_index, RunTime now);
+  // Returns whether the phone has had a working route ever since it last had all of them.
+  [[nodiscard]] bool has_kept_route(std::uint32_t phone_index, RunTime now);
+  // The phones that have had all routes that the cluster can offer at some time.
+  [[nodiscard]] std::size_t get_once_complete_count() const { return once_complete_count_; }
+  // Requires that advance_time() has passed the message's deadline.
   [[nodiscard]] std::optional<Exemption> find_exemption(std::uint32_t phone_index,
                                                         Direction direction, RunTime scheduled_at);
-  // Returns whether every proxy that the phone uses was overloaded at some time in `interval`.
+  // Returns whether every proxy that carries the phone's messages was overloaded at some time in
+  // `interval`.
   [[nodiscard]] bool are_routes_overloaded(std::uint32_t phone_index,
                                            const Interval& interval) const;
 
   void prefetch_phone(std::uint32_t phone_index) const {
-    __builtin_prefetch(&phones_[phone_index]);
+    prefetch_memory(&phones_[phone_index], sizeof(PhoneState));
   }
 
  private:
-  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+  using CompactTime = std::chrono::duration<std::int32_t, std::milli>;
+  static constexpr std::uint16_t kNoIndex = UINT16_MAX;
 
-  // A proxy's failure, or its return from a pause or an isolation with all of its flows.
-  struct ProxyChange {
-    RunTime time;
-    std::size_t proxy_index = 0;
-    std::optional<std::size_t> failure_event;
+  struct Route {
+    CompactTime sent_at{-1};
+    std::uint16_t proxy_index = kNoIndex;
+    std::uint8_t socket_index = 0;  // Of the address that the proxy has validated.
+    bool is_validated : 1 = false;
+    bool has_mapping : 1 = false;
+    bool is_crashed : 1 = false;  // It was validated when its proxy crashed.
   };
 
   struct PhoneState {
-    PhoneRoutes routes;
-    std::uint8_t failed_mask = 0;  // The routes that have not answered since their proxy failed.
-    std::uint8_t repair_loss_count = 0;
-    bool has_lost_datagram : 1 = false;  // Since its latest timeout.
-    bool has_lost_mapping : 1 = false;   // It has not sent since.
-    bool is_recovering : 1 = false;  // It has lacked an open route since the end of an overload.
-    std::chrono::duration<std::int32_t, std::milli> repair_delay{};  // By a lost mapping.
+    std::array<Route, 6> routes;  // The least recently used is replaced.
+    CompactTime mapping_timeout{};
+    CompactTime repair_start{};
     std::uint32_t applied_change_count = 0;
-    std::uint32_t repair_change_index = kNoIndex;  // The failure that began the current repair.
-    std::uint32_t latest_loss_index = kNoIndex;
-
-    [[nodiscard]] bool is_repairing() const { return repair_change_index != kNoIndex; }
-    [[nodiscard]] std::uint8_t get_open_mask() const {
-      return routes.answering_mask & ~failed_mask;
-    }
+    ListedProxies listed_proxies;
+    std::uint16_t repair_event = kNoIndex;  // Whose failure has caused the current repair.
+    CompactTime failed_at{};                // Of that failure.
+    MissingRouteCause cause = MissingRouteCause::kNoFlow;
+    std::uint8_t route_count = 0;
+    std::uint8_t control_loss_count = 0;
+    std::uint8_t overtaken_count = 0;  // Its unanswered attempts that a third route has followed.
+    bool has_flow : 1 = false;
+    bool is_overdue : 1 = false;
+    bool awaits_uplink : 1 = false;  // It has lost its last route with its mapping.
+    bool has_kept_route : 1 = false;
+    bool was_complete : 1 = false;
+    bool has_open_blackout : 1 = false;
   };
 
-  // What follows from the route losses of one phone.
-  struct History {
-    std::vector<std::pair<Exemption, Interval>> exemptions;
-    RunTime repair_deadline = -kNever;
-    // By proxy index: when each lost route's proxy is back with the phone's address.
-    std::map<std::size_t, RunTime> return_times;
+  struct AppliedChange {
+    ProxyChange change;
+    std::uint16_t event_index = kNoIndex;
+    std::vector<bool> stopped_proxies;  // After the change.
   };
 
-  PhoneState& apply_changes(std::uint32_t phone_index);
-  void record_timeouts(PhoneState& phone, RunTime now, const PhoneRoutes& routes);
-  void detect_overload_end(RunTime now);
-  void check_overload_recovery(RunTime now);
-  void check_repair(std::uint32_t phone_index, RunTime now);
+  struct ProxyState {
+    RunTime changed_at = -kNever;
+    RunTime third_route_opened_at = -kNever;
+    std::uint16_t failure_event = kNoIndex;
+    std::optional<std::uint32_t> epoch_hash;
+    std::optional<std::uint32_t> ended_epoch_hash;  // Its datagrams may still be in flight.
+  };
+
+  // A failure took a phone's last route before any of its repairs was due.
+  struct Blackout {
+    Interval interval;  // Until it had a route again.
+    absl::InlinedVector<std::uint16_t, 4> lost_proxies;
+    ListedProxies listed_proxies;
+  };
+
+  void read_proxy_changes(RunTime now);
+  void continue_census(RunTime now);
+  void add_to_census(std::uint32_t phone_index, RunTime now, RouteCensus& census);
+
+  // Applies the faults and the mapping expiries up to `now`.
+  PhoneState& update_phone(std::uint32_t phone_index, RunTime now);
+  void apply_next_change(std::uint32_t phone_index);
+  void expire_mappings(std::uint32_t phone_index, RunTime now);
+  // Counts the routes again. `cause` applies if there are fewer.
+  void update_route_count(std::uint32_t phone_index, RunTime now, MissingRouteCause cause);
+  [[nodiscard]] int count_working_routes(const PhoneState& phone) const;
+  // Returns the number of routes at which the repair of a phone with `route_count` ends.
+  [[nodiscard]] int get_repair_goal(int route_count) const;
+  static void start_repair(PhoneState& phone, RunTime now);
   void judge_repair(std::uint32_t phone_index, RunTime now);
-  // Returns the routes that the phone keeps open, or is about to open.
-  [[nodiscard]] std::uint8_t get_used_mask(const PhoneRoutes& routes) const;
-  [[nodiscard]] History compute_history(std::uint32_t phone_index) const;
-  // Returns `deadline` of the current repair, postponed by the losses of the access network.
-  [[nodiscard]] RunTime extend_repair(std::uint32_t phone_index, const PhoneState& phone,
-                                      RunTime deadline) const;
-  void add_route_loss(std::uint32_t phone_index, const PhoneState& phone, History& history) const;
-  void add_exemptions(const PhoneRoutes& routes, RunTime start, History& history) const;
-  [[nodiscard]] const ProxyFailure* find_ongoing_failure(std::size_t proxy_index,
-                                                         RunTime time) const;
+  void add_blackout(std::uint32_t phone_index, RunTime now);
+  [[nodiscard]] std::optional<Exemption> find_exemption(const Blackout& blackout,
+                                                        Direction direction,
+                                                        const Interval& flight) const;
+  static Route* find_route(PhoneState& phone, std::size_t proxy_index);
 
   RunRecord& record_;
-  int open_route_count_;
-  Duration keepalive_interval_;
+  Topology topology_;
   std::shared_ptr<const FaultTimeline> timeline_;
   std::vector<PhoneState> phones_;
-  std::vector<ProxyChange> changes_;
-  std::vector<ProxyChange> ongoing_failures_;
-  std::vector<RunTime> recovery_times_;  // By proxy index; kNever during a failure.
-  // The state of a phone just before one of its routes failed. Each phone's form a linked list.
-  std::deque<PhoneState> route_losses_;
+  std::vector<ProxyState> proxies_;
+  std::vector<AppliedChange> changes_;
+  RunTime next_change_time_ = kNever;
+  RunTime now_{};
+  absl::flat_hash_map<std::uint32_t, std::vector<Blackout>> blackouts_;
   absl::flat_hash_map<std::uint32_t, std::vector<Interval>> link_outages_;
-  RunTime
-      latest_timeout_at_{};  // Of any phone, unless a failure or the access network explains it.
-  RunTime overload_cause_end_{};
-  RunTime overload_end_{};
-  RunTime overload_recovery_deadline_ = kNever;
+  Duration backlog_time_{};  // The longest that an overload has outlasted its cause.
+  std::size_t once_complete_count_ = 0;
+  std::uint64_t census_position_ = 0;  // The bin's index times the phone count, plus the phone's.
+  bool has_three_zones_ = true;
 };
 
 }  // namespace sigedge::checker

@@ -48,6 +48,7 @@ void TimeBin::merge_from(const TimeBin& other) {
   added_delay.merge_from(other.added_delay);
   refusal_delay.merge_from(other.refusal_delay);
   generator_lag.merge_from(other.generator_lag);
+  routes.merge_from(other.routes);
 }
 
 void ResourceBin::merge_from(const ResourceBin& other) {
@@ -65,7 +66,9 @@ Duration get_bin_width(Duration duration) {
 RunRecord::RunRecord(Duration duration)
     : duration(duration),
       bin_width(get_bin_width(duration)),
-      bins((duration + bin_width - 1us) / bin_width) {}
+      bins((duration + bin_width - 1us) / bin_width),
+      packets_by_second(duration / 1s),
+      covered_packets_by_second(duration / 1s) {}
 
 void RunRecord::add_violation(const std::string& rule, std::string example, std::uint64_t count) {
   Violation& violation = violations[rule];
@@ -96,6 +99,12 @@ void RunRecord::add_lag_sample(RunTime time, Duration lag) {
   get_nearest_bin(time).generator_lag.add_value(lag, kTimeSeriesPrecisionBits);
 }
 
+void RunRecord::add_packet_counts(RunTime time, const PacketCounts& counts, bool is_covered) {
+  if (time < 0s || time / 1s >= std::ssize(packets_by_second)) return;
+  packets_by_second[time / 1s].merge_from(counts);
+  if (is_covered) covered_packets_by_second[time / 1s].merge_from(counts);
+}
+
 void RunRecord::merge_from(RunRecord other) {
   SIGEDGE_CHECK(duration == other.duration);
   shard_count = std::max(shard_count, other.shard_count);
@@ -118,6 +127,7 @@ void RunRecord::merge_from(RunRecord other) {
   for (const auto& [event_index, samples] : other.takeover_by_event) {
     TakeoverSamples& total = takeover_by_event[event_index];
     total.repair_times.merge_from(samples.repair_times);
+    total.third_route_times.merge_from(samples.third_route_times);
     total.unrepaired_count += samples.unrepaired_count;
     for (const Direction direction : kDirections) {
       total.delays[direction].merge_from(samples.delays[direction]);
@@ -126,6 +136,9 @@ void RunRecord::merge_from(RunRecord other) {
   }
   for (const auto& [group, calls] : other.calls_by_group) calls_by_group[group].merge_from(calls);
   merge_bins(bins, other.bins);
+  final_routes.merge_from(other.final_routes);
+  merge_bins(packets_by_second, other.packets_by_second);
+  merge_bins(covered_packets_by_second, other.covered_packets_by_second);
   for (const auto& [role, role_bins] : other.resources_by_role) {
     merge_bins(resources_by_role[role], role_bins);
   }

@@ -15,6 +15,8 @@
 #include "checker/histogram.h"
 #include "checker/incident_sample.h"
 #include "checker/machine_record.h"
+#include "checker/packet_rate.h"
+#include "checker/route_census.h"
 #include "checker/run_time.h"
 #include "protocol/datagram.h"
 
@@ -120,6 +122,7 @@ struct TimeBin {
   // Until the sender of an undelivered message was told that it had failed; 12 s if it was not.
   Histogram refusal_delay;
   Histogram generator_lag;
+  RouteCensus routes;  // Each phone is sampled once in the bin.
 
   void merge_from(const TimeBin& other);
 };
@@ -129,8 +132,9 @@ struct TakeoverSamples {
   PerDirection<Histogram> delays;
   // Not delivered within 12 s, or before the run was abandoned.
   PerDirection<std::uint64_t> undelivered_counts;
-  Histogram repair_times;  // Until a phone that lost a route had all of its open routes again.
-  std::uint64_t unrepaired_count = 0;  // At the end of the run.
+  Histogram repair_times;       // Until a phone that was left with fewer had two routes again.
+  Histogram third_route_times;  // Until a phone that lost a route had three again.
+  std::uint64_t unrepaired_count = 0;  // Phones without two routes at the end of the run.
 };
 
 // The sum over the processes of one role, for one time bin.
@@ -170,6 +174,8 @@ struct RunRecord {
   TimeBin* find_bin(RunTime time);
   TimeBin& get_nearest_bin(RunTime time);
   void add_lag_sample(RunTime time, Duration lag);
+  // `is_covered` says whether P8's bound on the fleet's rate applies to these packets.
+  void add_packet_counts(RunTime time, const PacketCounts& counts, bool is_covered);
   // Requires that both records have the same duration.
   void merge_from(RunRecord other);
 
@@ -195,6 +201,9 @@ struct RunRecord {
   // Only a local run has calls, so they are not encoded.
   std::map<std::string, CallStatistics> calls_by_group;
   std::vector<TimeBin> bins;
+  RouteCensus final_routes;
+  std::vector<PacketCounts> packets_by_second;
+  std::vector<PacketCounts> covered_packets_by_second;
   std::map<std::string, std::vector<ResourceBin>> resources_by_role;
   std::vector<MachineRecord> machines;
   std::uint64_t forwarding_failure_count = 0;  // Requests that a link between shards lost.

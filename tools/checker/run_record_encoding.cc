@@ -72,13 +72,16 @@ void from_json(const RecordJson& input, Histogram& histogram) {
 }
 
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, Violation, count, example)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RouteCensus, phones_by_route_count, phones_by_cause)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, PacketCounts, control_count, message_packet_count,
+                           demand_count)
 // Records of release 0.2.0 lack some fields of TimeBin and ResourceBin.
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, TimeBin, sent_count, undelivered_count,
                            established_count, refused_count, fallback_stream_count,
                            abandoned_stream_count, overflow_count, datagram_counts, added_delay,
-                           refusal_delay, generator_lag)
+                           refusal_delay, generator_lag, routes)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, TakeoverSamples, delays, undelivered_counts,
-                           repair_times, unrepaired_count)
+                           repair_times, third_route_times, unrepaired_count)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, ExemptMessages, message_count, phone_count,
                            first_scheduled_at, last_scheduled_at)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MessageRecord, phone_index, size, direction,
@@ -97,9 +100,9 @@ SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, StoreListing, name, records, max_
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RunRecord, duration, bin_width, shard_count,
                            shard_indexes, invalid_reasons, violations, exemptions, messages,
                            counters, connect_duration, latency, added_delay, unfiltered_added_delay,
-                           generator_lag, takeover_by_event, bins, resources_by_role,
-                           flows_by_required_copies, stores, connect_times, machines,
-                           forwarding_failure_count)
+                           generator_lag, takeover_by_event, bins, final_routes, packets_by_second,
+                           covered_packets_by_second, resources_by_role, flows_by_required_copies,
+                           stores, connect_times, machines, forwarding_failure_count)
 
 Bytes encode_run_record(const RunRecord& record) { return RecordJson::to_cbor(record); }
 

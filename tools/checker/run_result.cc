@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/quote.h"
+#include "checker/promise_bounds.h"
 #include "protocol/limits.h"
 #include "protocol/partition_map.h"
 
@@ -176,6 +177,26 @@ HandshakeGoodput measure_goodput(const RunDescription& description, const RunRec
   return goodput;
 }
 
+// Checks P8's bound on the fleet, and returns the peak with no phone or time excluded.
+std::optional<PacketRatePeak> check_packet_rate(const std::vector<EventSummary>& events,
+                                                RunRecord& record) {
+  if (events.empty()) return std::nullopt;
+  const RunTime baseline_end = events.front().interval.start;
+  if (const auto change = absl::c_find_if(events, std::mem_fn(&EventSummary::changes_nodes));
+      change != events.end()) {
+    const std::optional<PacketRatePeak> peak = find_packet_rate_peak(
+        record.covered_packets_by_second, baseline_end, change->interval.start);
+    if (peak && peak->is_significant && peak->ratio > kMaxPacketRateRatio) {
+      record.add_violation(
+          "P8: the phones that kept a route sent too many packets",
+          fmt::format(
+              "{:.2f} times their fault-free rate in the 5 s from {:g} s, expected at most {}",
+              peak->ratio, to_seconds(peak->start), kMaxPacketRateRatio));
+    }
+  }
+  return find_packet_rate_peak(record.packets_by_second, baseline_end, baseline_end);
+}
+
 // Compares the peak of the last quarter with that of the second; the first is the warm-up.
 // Returns nothing if either has no sample.
 std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>& bins) {
@@ -313,6 +334,16 @@ void check_expectations(const Expectations& expected, RunResult& result) {
               expected.min_handshakes_refused);
   check_limit("min_goodput_percent", "the handshake goodput under overload",
               100 * result.goodput.overload / result.goodput.peak, expected.min_goodput_percent);
+  check_limit("min_all_routes_percent", "the share of phones with all routes at the end",
+              record.final_routes.get_complete_percent(), expected.min_all_routes_percent);
+  if (const std::optional<PacketRatePeak>& peak = result.packet_rate_peak) {
+    check_limit("max_packet_rate_ratio",
+                fmt::format("the ratio in the 5 s from {:g} s", to_seconds(peak->start)),
+                peak->ratio, expected.max_packet_rate_ratio);
+  } else if (expected.max_packet_rate_ratio) {
+    record.add_invalid_reason(
+        "expect.max_packet_rate_ratio needs 2 s before the first event, and a run of 5 s");
+  }
   if (expected.max_rss_growth_percent) {
     // The proxies are checked even if no record has a sample of them.
     record.resources_by_role["proxy"].resize(record.bins.size());
@@ -335,8 +366,10 @@ RunResult judge_run(const RunDescription& description, RunRecord record) {
   check_validity(description, result.record);
   result.stores = check_stores(description, result.record);
   result.goodput = measure_goodput(description, result.record);
+  result.packet_rate_peak = check_packet_rate(description.events, result.record);
   for (const auto& [event_index, samples] : result.record.takeover_by_event) {
     result.repair_times.merge_from(samples.repair_times);
+    result.third_route_times.merge_from(samples.third_route_times);
     result.unrepaired_count += samples.unrepaired_count;
     for (const Direction direction : kDirections) {
       result.takeover[direction].merge_from(samples.delays[direction]);

@@ -40,6 +40,8 @@ struct Expectations {
   std::uint64_t min_handshakes_refused = 0;
   std::optional<double> min_goodput_percent;
   std::optional<double> max_rss_growth_percent;
+  std::optional<double> max_packet_rate_ratio;
+  std::optional<double> min_all_routes_percent;  // At the end of the run.
   std::vector<WindowExpectations> windows;
 };
 
@@ -47,6 +49,7 @@ struct EventSummary {
   std::string description;
   Interval interval;
   bool is_handshake_overload = false;
+  bool changes_nodes = false;
 };
 
 // What the checker needs to know of a scenario.
@@ -78,7 +81,9 @@ struct RunResult {
   HandshakeGoodput goodput;
   PerDirection<Histogram> takeover;
   Histogram repair_times;
+  Histogram third_route_times;
   std::uint64_t unrepaired_count = 0;
+  std::optional<PacketRatePeak> packet_rate_peak;  // With no phone or time excluded.
 
   [[nodiscard]] bool is_valid() const { return record.invalid_reasons.empty(); }
   [[nodiscard]] bool has_passed() const { return is_valid() && record.violations.empty(); }

@@ -32,6 +32,7 @@ void FallbackStreams::send_datagram(const Transit& transit) {
           "the phones' TCP fallback used up the generator's file descriptors");
     }
     open_stream(key, flow_id, transit.phone_index, *std::move(socket));
+    state_.record_packets(transit.phone_index, now, {.control_count = 1});
     ++state_.record.get_nearest_bin(now - state_.origin).fallback_stream_count;
   }
   Stream& stream = streams_[key];
@@ -46,8 +47,6 @@ void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
   stream.phone_index = phone_index;
   stream.attempt = attempts_.insert(attempts_.end(), key);
   const auto handle_data = [this, key, &stream](ByteView data) {
-    if (stream.attempt)
-      state_.control_rates.record_new_stream(stream.phone_index, net::read_monotonic_time());
     end_attempt(stream);
     return consume_framed_datagrams(
         data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });

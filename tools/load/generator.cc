@@ -42,6 +42,7 @@ Progress Generator::read_progress() const {
   for (const PhoneThread& thread : phone_threads_) {
     const std::scoped_lock lock(thread.progress_mutex);
     total.ready_phone_count += thread.progress.ready_phone_count;
+    total.complete_phone_count += thread.progress.complete_phone_count;
     total.in_flight_count += thread.progress.in_flight_count;
     total.has_pending_arrivals |= thread.progress.has_pending_arrivals;
     total.max_lag = std::max(total.max_lag, thread.progress.max_lag);

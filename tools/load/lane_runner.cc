@@ -111,8 +111,7 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
 void LaneRunner::handle_proxy_failure(std::size_t event_index, RunTime time,
                                       const std::vector<NodeId>& proxies) {
   state_.messages.record_proxy_failure(event_index, time, fleet_.find_served_phones(proxies));
-  for (const NodeId& proxy : proxies)
-    state_.routes.record_proxy_failure(event_index, time, proxy.index);
+  for (const NodeId& proxy : proxies) state_.routes.set_failure_event(proxy.index, event_index);
 }
 
 void LaneRunner::handle_receipts(const std::vector<Receipt>& receipts) {
@@ -125,6 +124,7 @@ void LaneRunner::set_timeline(std::shared_ptr<const checker::FaultTimeline> time
 
 Progress LaneRunner::get_progress() const {
   return {.ready_phone_count = calls_ ? calls_->get_registered_count() : fleet_.get_ready_count(),
+          .complete_phone_count = state_.routes.get_once_complete_count(),
           .in_flight_count =
               calls_ ? calls_->get_open_call_count() : state_.messages.get_in_flight_count(),
           .has_pending_arrivals = schedule_.get_next_time() != checker::kNever,
@@ -159,7 +159,9 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   const bool has_started = now >= state_.origin;
   if (has_started) {
     measure_lag(now);
-    state_.routes.record_recoveries(now - state_.origin);
+    state_.routes.advance_time(now - state_.origin);
+    state_.covers_packet_rate =
+        state_.routes.get_timeline().covers_packet_rate(now - state_.origin);
     state_.control_rates.set_node_change_count(
         state_.routes.get_timeline().count_node_changes(now - state_.origin));
   }

@@ -11,6 +11,7 @@ namespace sigedge::load {
 
 struct Progress {
   std::size_t ready_phone_count = 0;
+  std::size_t complete_phone_count = 0;  // Those that have had all of their routes.
   std::size_t in_flight_count = 0;
   bool has_pending_arrivals = false;
   Duration max_lag{};

@@ -16,6 +16,10 @@ struct LaneState {
   LaneState(net::EventLoop& event_loop, const GeneratorContext& generator_context, Lane own_lane)
       : loop(event_loop), context(generator_context), lane(own_lane) {}
 
+  // Counts the packets of a phone, or its demand for them, for P8.
+  void record_packets(std::uint32_t phone_index, MonotonicTime now,
+                      const checker::PacketCounts& counts);
+
   net::EventLoop& loop;
   const GeneratorContext& context;
   const Lane lane;
@@ -24,6 +28,7 @@ struct LaneState {
 
   SeededRandom random{scenario.seed, lane.index};
   MonotonicTime origin = kNoDeadline;  // Run time 0, once it is known.
+  bool covers_packet_rate = true;      // As the timeline says at present.
   checker::RunRecord record{scenario.duration};
   checker::RouteLedger routes{phone_count, scenario.topology, record};
   checker::MessageLedger messages{phone_count, record, routes, scenario.records_all_messages};

@@ -30,6 +30,8 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
   machine.set_processes(list_running_processes(supervisor));
   const ConnectPhase connection = wait_for_phones(generator);
   if (connection.error) return *connection.error;
+  const Result<bool> has_routes = wait_for_routes(scenario, generator);
+  if (!has_routes) return has_routes.error();
   FaultInjector injector(scenario, supervisor, network, core_pool);
   if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
   const Result<> prefaulted = prefault_memory(scenario.generator.prefault_byte_count);
@@ -57,6 +59,10 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                     completion.error().message));
   }
   injector.report_violations(*record);
+  if (!*has_routes) {
+    record->add_violation("P2: the phones did not get all routes after they connected",
+                          "over 0.1% of them still lacked one at time 0");
+  }
   connection.add_to_record(*record, machine.finish_record("local", "all", origin), origin);
   record->merge_from(monitor.kill_nodes_and_list_stores(supervisor));
   return record;

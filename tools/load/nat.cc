@@ -34,7 +34,7 @@ NatTranslation Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
     mapping->state = MappingState::kOpen;
   }
   mapping->last_sent_at = now;
-  return {mapping->socket_index, is_new_mapping, has_lost_mapping};
+  return {mapping->socket_index, has_lost_mapping};
 }
 
 NatDecision Nat::filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index) {

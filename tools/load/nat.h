@@ -13,7 +13,6 @@ enum class NatDecision : std::uint8_t {
 
 struct NatTranslation {
   std::uint8_t socket_index = 0;  // The socket from which the datagram leaves.
-  bool is_new_mapping = false;
   bool has_lost_mapping = false;  // Since the phone's previous datagram.
 };
 
@@ -31,6 +30,7 @@ class Nat {
   NatDecision filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index);
   void rebind_mappings();
 
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
   [[nodiscard]] Duration get_one_way_delay() const { return one_way_delay_; }
 
  private:

@@ -3,7 +3,7 @@
 #include <fmt/compile.h>
 
 #include "base/prefetch.h"
-#include "client/route_table.h"
+#include "load/route_frames.h"
 #include "load/test_message.h"
 
 namespace sigedge::load {
@@ -19,14 +19,8 @@ constexpr std::size_t kConnectingPhonesPerHandshake = 64;
 std::uint32_t get_phone_index(std::uint32_t timer_index) { return timer_index; }
 std::uint32_t get_phone_index(const Transit& transit) { return transit.phone_index; }
 
-// After a resync, a route is still probing until the proxy has validated the phone's address.
-bool has_answered(const client::Client& client, const SocketAddress& proxy_address) {
-  const client::RouteTable* const routes = client.find_route_table();
-  return routes != nullptr &&
-         std::any_of(routes->begin(), routes->end(), [&](const client::Route& route) {
-           return route.entry.address == proxy_address && route.path.is_answering() &&
-                  route.path.validation == client::Path::Validation::kComplete;
-         });
+std::size_t count_fragments(ByteView message) {
+  return (message.size() + kFragmentSize - 1) / kFragmentSize;
 }
 
 // Tracing decrypts each message once more, to count its transmissions and to exclude it if the
@@ -65,8 +59,6 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   client::Client& client = *phones_[phone_index].client;
   call(client);
   timers_.set_deadline(phone_index, client.get_next_deadline());
-  state_.routes.record_routes(phone_index, now_ - state_.origin, get_routes(client));
-  record_announcements();
   if (history_ && client.find_route_table() != nullptr) {
     history_->record_routes(phone_index, now_ - state_.origin, *client.find_route_table());
   }
@@ -201,6 +193,7 @@ Duration PhoneFleet::get_one_way_delay(std::uint32_t phone_index) const {
 void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex message_index,
                               Bytes message) {
   call_client(phone_index, [&](client::Client& client) {
+    state_.record_packets(phone_index, now_, {.demand_count = count_fragments(message)});
     if (const auto number =
             client.send_message(now_, std::move(message), MessagePriority::kNewRequest)) {
       pending_sends_[std::pair(phone_index, *number)] = message_index;
@@ -215,6 +208,7 @@ std::optional<std::uint64_t> PhoneFleet::send_untracked_message(std::uint32_t ph
                                                                 MessagePriority priority) {
   std::optional<std::uint64_t> message_number;
   call_client(phone_index, [&](client::Client& client) {
+    state_.record_packets(phone_index, now_, {.demand_count = count_fragments(message)});
     if (const auto number = client.send_message(now_, std::move(message), priority)) {
       message_number = *number;
     }
@@ -238,11 +232,13 @@ void PhoneFleet::close_phone(std::uint32_t phone_index) {
   call_client(phone_index, [](client::Client& client) { client.close_flow(); });
   timers_.set_deadline(phone_index, kNoDeadline);
   start_link_outage(phone_index, checker::kNever);
-  state_.routes.forget_routes(phone_index);
+  state_.routes.record_flow_end(phone_index, now_ - state_.origin);
 }
 
 void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
   phones_[phone_index].nat.rebind_mappings();
+  state_.routes.record_rebinding(phone_index, net::read_monotonic_time() - state_.origin,
+                                 AccessNetwork::kStreamSocketIndex);
 }
 
 void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
@@ -262,7 +258,8 @@ void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
   Phone& phone = phones_[phone_index];
   owners_by_flow_.erase(std::exchange(phone.flow, {}).key);
   if (phone.previous_flow) owners_by_flow_.erase(std::exchange(phone.previous_flow, {})->key);
-  state_.routes.forget_routes(phone_index);
+  state_.routes.record_flow_end(phone_index, net::read_monotonic_time() - state_.origin);
+  state_.control_rates.reset_phone(phone_index);
   ++phone.client_generation;
   phone.is_rehandshaking = false;
   phone.is_withdrawn = false;
@@ -297,6 +294,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
     }
   };
   record_note(is_admission_check ? "admission check started" : "handshake started");
+  state_.record_packets(current_index_, now_, {.control_count = 1});
   if (is_offline(now_, current_index_)) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
@@ -320,6 +318,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
 
 void PhoneFleet::deliver_message(ByteView message) {
   state_.messages.prefetch_phone(current_index_);
+  state_.record_packets(current_index_, now_, {.demand_count = 1});
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   if (on_other_message && parsed.cseq_method != "MESSAGE")
     return on_other_message(current_index_, message);
@@ -359,32 +358,6 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
   }
 }
 
-checker::PhoneRoutes PhoneFleet::get_routes(const client::Client& client) const {
-  checker::PhoneRoutes routes;
-  const client::RouteTable* const table = client.find_route_table();
-  if (table == nullptr) return routes;
-  for (const client::Route& route : *table) {
-    if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
-      routes.add_route(*proxy_index, route.path.is_answering(), route.path.unanswered_count);
-    }
-  }
-  return routes;
-}
-
-void PhoneFleet::record_announcements() {
-  const client::RouteTable* const table = phones_[current_index_].client->find_route_table();
-  if (table == nullptr) return;
-  checker::RouteAnnouncements announcements;
-  for (const client::Route& route : *table) {
-    if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
-      announcements.add_route({*proxy_index,
-                               static_cast<std::uint16_t>(absl::HashOf(route.entry.epoch)),
-                               route.is_listed, route.path.is_minority(), route.path.is_open});
-    }
-  }
-  state_.control_rates.record_announcements(current_index_, now_, announcements);
-}
-
 void PhoneFleet::start_client(std::uint32_t phone_index) {
   client::ClientOutput& output = *this;
   phones_[phone_index].client.emplace(state_.context.client_options, state_.random, output);
@@ -408,7 +381,10 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
   phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
   owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
-  state_.control_rates.record_handshake(phone_index, net::read_monotonic_time());
+  const MonotonicTime now = net::read_monotonic_time();
+  const checker::ListedProxies listed = list_proxies(state_.context, result->grant.routes);
+  state_.control_rates.record_flow(phone_index, now, listed);
+  state_.routes.record_flow(phone_index, now - state_.origin, listed, phone.nat.get_timeout());
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     record_note("handshake succeeded");
@@ -424,24 +400,22 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   if (transport == Transport::kUdp) {
     const NatDecision decision =
         phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
-    if (decision == NatDecision::kLostMapping) {
-      state_.routes.record_lost_mapping(transit.phone_index);
-      return record_loss(now, transit);
-    }
+    if (decision == NatDecision::kLostMapping) return record_loss(now, transit);
     if (decision != NatDecision::kPass) return record_datagram(now, transit, /*is_lost=*/true);
   }
-  std::optional<DropReason> drop_reason;
+  const FlowState* const flow =
+      find_flow(transit.phone_index, decode_datagram_header(transit.datagram)->flow_id);
+  const std::optional<checker::RouteEvidence> evidence =
+      flow != nullptr ? read_route_evidence(state_.context, flow->secret, transit) : std::nullopt;
+  if (evidence) state_.control_rates.record_downlink(transit.phone_index, now, *evidence);
   call_client(transit.phone_index, [&](client::Client& client) {
     record_datagram(now_, transit, /*is_lost=*/false);
-    drop_reason = client.handle_datagram(now_, transit.datagram, transport);
+    const auto drop_reason = client.handle_datagram(now_, transit.datagram, transport);
     if (drop_reason) record_note("dropped: ", kDropReasonNames[static_cast<int>(*drop_reason)]);
+    // A route is of no use unless the phone accepts its datagrams.
+    if (!drop_reason && evidence && flow == &phone.flow)
+      state_.routes.record_downlink(transit.phone_index, now_ - state_.origin, *evidence);
   });
-  if (!drop_reason &&
-      has_answered(*phone.client, state_.context.proxy_addresses[transit.proxy_index])) {
-    const RunTime time = now_ - state_.origin;
-    state_.routes.record_answer(transit.phone_index, time, transit.proxy_index,
-                                time - phone.nat.get_one_way_delay());
-  }
 }
 
 Nat PhoneFleet::generate_nat() {

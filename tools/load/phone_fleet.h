@@ -118,8 +118,6 @@ class PhoneFleet final : private client::ClientOutput {
   // Invokes `visit` for each of `items`, after prefetching the phones of several at once.
   template <typename Item, typename Function>
   void visit_with_prefetch(std::span<const Item> items, Function visit);
-  [[nodiscard]] checker::PhoneRoutes get_routes(const client::Client& client) const;
-  void record_announcements();  // Of the current phone.
   void start_client(std::uint32_t phone_index);
   void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
 

@@ -2,24 +2,9 @@
 
 #include "checker/datagram_decryption.h"
 #include "load/phone_fleet.h"
-#include "proxy/input_queue.h"
+#include "load/route_frames.h"
 
 namespace sigedge::load {
-namespace {
-
-// A test message's headers are larger, and keepalives and acknowledgements are smaller.
-constexpr std::size_t kMinFirstFragmentSize = 250;
-
-// Only an MTU probe is a large datagram without a fragment.
-bool is_control_datagram(const SecretKey& flow_secret, ByteView datagram) {
-  if (proxy::is_keepalive_size(datagram.size())) return true;
-  if (datagram.size() >= kMinFirstFragmentSize && datagram.size() < kMaxDatagramSize) return false;
-  PlaintextBuffer buffer;
-  const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
-  return find_frame<FragmentFrame>(frames) == nullptr && find_frame<AckFrame>(frames) == nullptr;
-}
-
-}  // namespace
 
 void PhoneFleet::send_datagram(const SocketAddress& destination, Transport transport,
                                ByteView datagram) {
@@ -34,10 +19,11 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
                                             to_string(header.flow_id), header.sequence_number));
   }
   flow->next_sequence_number = header.sequence_number + 1;
-  if (is_control_datagram(flow->secret, datagram)) {
-    record_announcements();
-    state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
-  }
+  const UplinkKind kind = classify_uplink(flow->secret, datagram);
+  state_.record_packets(current_index_, now_,
+                        kind == UplinkKind::kMessage
+                            ? checker::PacketCounts{.message_packet_count = 1}
+                            : checker::PacketCounts{.control_count = 1});
   if (is_offline(now_, current_index_)) {
     const Transit transit{
         .proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};
@@ -45,8 +31,15 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
     return record_loss(now_, transit);
   }
 
-  state_.routes.record_uplink(current_index_, now_ - state_.origin);
   const std::uint8_t socket_index = select_socket(*proxy_index, transport);
+  if (flow == &phones_[current_index_].flow) {
+    const RunTime time = now_ - state_.origin;
+    if (kind == UplinkKind::kClose) {
+      state_.routes.record_close(current_index_, time, *proxy_index);
+    } else {
+      state_.routes.record_uplink(current_index_, time, *proxy_index, socket_index);
+    }
+  }
   state_.inspector.inspect_uplink(header, datagram, transport, *proxy_index, socket_index);
   if (transport == Transport::kUdp && keeps_latest_uplink_) {
     latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
@@ -129,8 +122,8 @@ void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit, bool is_
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
-    state_.routes.record_datagram_loss(
-        transit.phone_index, is_independent && is_control_datagram(flow->secret, transit.datagram));
+    if (is_independent && !carries_message(flow->secret, transit.datagram))
+      state_.routes.record_control_loss(transit.phone_index, now - state_.origin);
     state_.inspector.trace_loss(flow->secret, transit.datagram);
   }
 }
@@ -154,8 +147,6 @@ std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport tran
   if (transport == Transport::kTcp) return AccessNetwork::kStreamSocketIndex;
   const NatTranslation translation =
       phones_[current_index_].nat.translate_outbound(to_nat_time(now_), proxy_index);
-  if (translation.is_new_mapping)
-    state_.control_rates.record_new_mapping(current_index_, now_, proxy_index);
   if (translation.has_lost_mapping) state_.control_rates.record_lost_mapping(current_index_);
   return translation.socket_index;
 }

@@ -16,10 +16,12 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.control_count = options.zone_count = scenario.topology.zone_count;
   options.core_addresses = {to_string(core_address)};
   options.core_transport = Transport::kTcp;
-  options.standby_keepalive = scenario.topology.has_standby;
+  options.standby_keepalive = scenario.topology.route_count > 1;
   options.keepalive_interval = scenario.topology.keepalive_interval;
   options.flow_lifetime = settings.flow_lifetime;
   options.overrides = {fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count)};
+  if (scenario.topology.route_count == 2)
+    options.overrides.emplace_back("proxy.flow.routes_per_phone=2");
   if (settings.has_segmentation_offload) {
     options.overrides.emplace_back("proxy.worker.segmentation_offload=true");
   }

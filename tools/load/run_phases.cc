@@ -147,6 +147,24 @@ ConnectPhase wait_for_phones(const Generator& generator, MonotonicTime deadline)
   return phase;
 }
 
+Result<bool> wait_for_routes(const Scenario& scenario, const Generator& generator) {
+  const std::size_t phone_count = generator.get_phone_count();
+  const Duration interval = scenario.topology.keepalive_interval;
+  const MonotonicTime deadline = net::read_monotonic_time() +
+                                 checker::get_second_route_time(interval) +
+                                 checker::get_third_route_time(interval);
+  ProgressDisplay display;
+  bool has_routes = false;
+  const Result<> result = wait_until([&] {
+    const std::size_t count = generator.read_progress().complete_phone_count;
+    display.show_status(fmt::format("{} of {} phones have all routes", count, phone_count));
+    has_routes = count >= phone_count - phone_count / 1000;
+    return has_routes || net::read_monotonic_time() > deadline;
+  });
+  if (!result) return result.error();
+  return has_routes;
+}
+
 Result<checker::RunRecord> run_timed_phase(const Scenario& scenario, MonotonicTime origin,
                                            Generator& generator, FaultSource& faults,
                                            const std::function<void()>& on_poll) {

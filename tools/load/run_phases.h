@@ -24,6 +24,10 @@ struct ConnectPhase {
 // time.
 ConnectPhase wait_for_phones(const Generator& generator, MonotonicTime deadline = kNoDeadline);
 
+// Waits until 99.9% of the phones have had all of their routes, because the first rows of P2 hold
+// only for those. Returns false if that takes longer than P2 allows.
+Result<bool> wait_for_routes(const Scenario& scenario, const Generator& generator);
+
 // Runs the scenario's traffic and events from `origin`, and waits until every message is delivered
 // or has timed out. Invokes `on_poll` after each poll of `faults`.
 Result<checker::RunRecord> run_timed_phase(const Scenario& scenario, MonotonicTime origin,

@@ -37,7 +37,9 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   auto& counts = topology.node_counts;
   topology.zone_count = table["zones"].read_integer<std::size_t>(1, 9, topology.zone_count);
   topology.has_gateways_in_zones = table["gateways_in_zones"].read_boolean(false);
-  topology.has_standby = table["standby_keepalive"].read_boolean(topology.has_standby);
+  const int max_route_count = table["standby_keepalive"].read_boolean(true) ? kRouteCount : 1;
+  topology.route_count =
+      table["routes_per_phone"].read_integer<int>(1, max_route_count, max_route_count);
   counts[Role::kProxy] = table["proxies"].read_integer<std::size_t>(1, kMaxNodeCount);
   counts[Role::kStore] = table["stores"].read_integer<std::size_t>(3, kMaxNodeCount, 3);
   counts[Role::kGateway] = table["gateways"].read_integer<std::size_t>(1, kMaxNodeCount, 1);
@@ -162,6 +164,8 @@ checker::Expectations read_expectations(const ConfigValue& table, Duration run_d
       .min_handshakes_refused = read_optional_count(table["min_handshakes_refused"]).value_or(0),
       .min_goodput_percent = read_optional_number(table["min_goodput_percent"]),
       .max_rss_growth_percent = read_optional_number(table["max_rss_growth_percent"]),
+      .max_packet_rate_ratio = read_optional_number(table["max_packet_rate_ratio"]),
+      .min_all_routes_percent = read_optional_number(table["min_all_routes_percent"]),
       .windows = read_windows(table["window"], run_duration),
   };
 }
@@ -216,7 +220,8 @@ checker::RunDescription describe_scenario(const Scenario& scenario) {
     description.events.push_back(
         {describe_event(event),
          {event.time, event.time + event.duration},
-         event.action == Action::kHandshakeFlood || event.action == Action::kReconnect});
+         event.action == Action::kHandshakeFlood || event.action == Action::kReconnect,
+         event.is_node_action()});
     description.may_repeat_writes |=
         event.action == Action::kPause || event.action == Action::kIsolate ||
         event.action == Action::kLimitPacketRate ||

@@ -50,16 +50,15 @@ class ControlRateCheckerTest : public testing::Test {
   int count_allowed_datagrams(RunTime time) {
     int count = -1;
     for (record.violations.clear(); record.violations.empty(); ++count) {
-      checker.record_control_datagram(0, kOrigin + time, time);
+      checker.record_control_packet(0, kOrigin + time, time);
     }
     return count;
   }
 
-  void announce_routes(std::uint16_t second_proxy_index, std::uint16_t first_epoch_hash) {
-    RouteAnnouncements announcements;
-    announcements.add_route({0, first_epoch_hash, /*is_listed=*/true});
-    announcements.add_route({second_proxy_index, 0, /*is_listed=*/true});
-    checker.record_announcements(0, kOrigin, announcements);
+  void announce_routes(std::uint16_t second_proxy_index, std::uint32_t first_epoch_hash) {
+    checker.record_downlink(
+        0, kOrigin,
+        {.epoch_hash = first_epoch_hash, .listed_proxies = {{{0, second_proxy_index}, 2}}});
   }
 
   RunRecord record;
@@ -68,7 +67,7 @@ class ControlRateCheckerTest : public testing::Test {
 
 TEST_F(ControlRateCheckerTest, AllowsBurstAndRateAndNoMore) {
   EXPECT_EQ(count_allowed_datagrams(0s), 10);
-  EXPECT_EQ(count_allowed_datagrams(60s), 5);
+  EXPECT_EQ(count_allowed_datagrams(60s), 7);
   EXPECT_EQ(count_allowed_datagrams(1h), 10);
 }
 
@@ -82,35 +81,34 @@ TEST_F(ControlRateCheckerTest, CreditsOnlyRealChangesOfThePhone) {
   EXPECT_EQ(count_allowed_datagrams(0s), 4);
   announce_routes(3, 2);
   EXPECT_EQ(count_allowed_datagrams(0s), 3);
-  checker.record_new_stream(0, kOrigin);
-  EXPECT_EQ(count_allowed_datagrams(0s), 1);
+  for (const int expected_count : {1, 0}) {
+    checker.record_downlink(0, kOrigin, {.epoch_hash = 2, .is_challenge = true});
+    EXPECT_EQ(count_allowed_datagrams(0s), expected_count);
+  }
 }
 
 TEST_F(ControlRateCheckerTest, CreditsEpochOfDiscoveredProxyOnce) {
   count_allowed_datagrams(0s);
   for (const int expected_count : {3, 0}) {
-    RouteAnnouncements announcements;
-    announcements.add_route({0, 0, /*is_listed=*/true});
-    checker.record_announcements(0, kOrigin, announcements);
-    announcements.add_route({1, 1, /*is_listed=*/false});
-    checker.record_announcements(0, kOrigin, announcements);
+    checker.record_downlink(0, kOrigin, {.proxy_index = 1, .is_resync = true});
+    for (const std::uint16_t index : {2, 3, 4, 5, 6}) checker.record_downlink(0, kOrigin, {index});
     EXPECT_EQ(count_allowed_datagrams(0s), expected_count);
   }
 }
 
 TEST_F(ControlRateCheckerTest, UnusedCreditExpires) {
-  checker.record_handshake(0, kOrigin);
+  checker.record_flow(0, kOrigin, {});
   EXPECT_EQ(count_allowed_datagrams(10s), 26);
-  checker.record_handshake(0, kOrigin + 1h);
+  checker.record_flow(0, kOrigin + 1h, {});
   EXPECT_EQ(count_allowed_datagrams(1h + 11s), 10);
 }
 
 TEST_F(ControlRateCheckerTest, OnlySecondLostMappingShortensInterval) {
   count_allowed_datagrams(0s);
   checker.record_lost_mapping(0);
-  EXPECT_EQ(count_allowed_datagrams(60s), 5);
+  EXPECT_EQ(count_allowed_datagrams(60s), 7);
   checker.record_lost_mapping(0);
-  EXPECT_EQ(count_allowed_datagrams(80s), 5);
+  EXPECT_EQ(count_allowed_datagrams(80s), 7);
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 namespace sigedge::checker {
 
-inline Topology make_topology(bool has_standby = true) {
-  Topology topology{.has_standby = has_standby};
+inline Topology make_topology(int route_count = 3) {
+  Topology topology{.route_count = route_count};
   topology.node_counts[Role::kProxy] = 9;
   topology.node_counts[Role::kStore] = 3;
   topology.node_counts[Role::kGateway] = 2;
