@@ -312,6 +312,8 @@ void MessageLedger::measure_delay(const Entry& entry) {
   }
   record_.latency.add_value(latency);
   record_.added_delay.add_value(added_delay);
+  if (!routes_.get_timeline().has_any_fault({message.scheduled_at, entry.delivered_at}))
+    record_.fault_free_added_delay.add_value(added_delay);
   get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
   if (entry.takeover_event != kNoEvent) {
     record_.takeover_by_event[entry.takeover_event].delays[message.direction].add_value(

@@ -218,6 +218,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
       {"latency_ms", make_delay_object(record.latency)},
       {"added_delay_ms", make_delay_object(record.added_delay)},
       {"unfiltered_added_delay_ms", make_delay_object(record.unfiltered_added_delay)},
+      {"fault_free_added_delay_ms", make_delay_object(record.fault_free_added_delay)},
       {"takeover_ms", make_takeover_object(result.takeover)},
       {"repair_ms", make_delay_object(result.repair_times)},
       {"unrepaired_phones", result.unrepaired_count},

@@ -176,6 +176,8 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
   if (counters[kMessagesExcluded] > 0) {
     rows.push_back({"with none excluded", describe_delays(record.unfiltered_added_delay)});
   }
+  if (!record.takeover_by_event.empty())
+    rows.push_back({"without a fault", describe_delays(record.fault_free_added_delay)});
   append_takeover_rows(description, record, rows);
   append_route_rows(result, rows);
   append_call_rows(record, rows);

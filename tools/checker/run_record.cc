@@ -123,6 +123,7 @@ void RunRecord::merge_from(RunRecord other) {
   latency.merge_from(other.latency);
   added_delay.merge_from(other.added_delay);
   unfiltered_added_delay.merge_from(other.unfiltered_added_delay);
+  fault_free_added_delay.merge_from(other.fault_free_added_delay);
   generator_lag.merge_from(other.generator_lag);
   for (const auto& [event_index, samples] : other.takeover_by_event) {
     TakeoverSamples& total = takeover_by_event[event_index];

@@ -196,6 +196,7 @@ struct RunRecord {
   Histogram latency;                 // From the scheduled send to delivery.
   Histogram added_delay;             // The latency minus the one-way delay of the access network.
   Histogram unfiltered_added_delay;  // The same, with no message excluded.
+  Histogram fault_free_added_delay;  // Of the messages that no fault or recovery overlapped.
   Histogram generator_lag;
   std::map<std::size_t, TakeoverSamples> takeover_by_event;
   // Only a local run has calls, so they are not encoded.

@@ -302,6 +302,15 @@ void check_expectations(const Expectations& expected, RunResult& result) {
                 expected.max_takeover_p999);
     sample_count += takeover.get_count();
   }
+  const double fault_free_ms = to_milliseconds(record.fault_free_added_delay.get_quantile(0.999));
+  for (const auto& [event_index, samples] : record.takeover_by_event) {
+    for (const Histogram& delays : samples.delays.values) {
+      if (delays.get_count() == 0) continue;
+      check_limit("max_takeover_p999_ratio", fmt::format("the ratio at event {}", event_index + 1),
+                  to_milliseconds(delays.get_quantile(0.999)) / fault_free_ms,
+                  expected.max_takeover_p999_ratio);
+    }
+  }
   if (expected.max_takeover) {
     check_limit("max_takeover_ms", "the number of undelivered takeover samples",
                 counters[Counter::kUndeliveredTakeoverSamples], 0);

@@ -27,6 +27,7 @@ struct WindowExpectations {
 struct Expectations {
   std::optional<Duration> max_takeover;
   std::optional<Duration> max_takeover_p999;
+  std::optional<double> max_takeover_p999_ratio;  // Of each failure, to the fault-free p99.9.
   std::optional<Duration> max_p99;
   std::optional<Duration> max_added_delay;  // This and the next apply with no message excluded.
   std::optional<Duration> max_added_delay_p999;

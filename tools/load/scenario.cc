@@ -151,6 +151,7 @@ checker::Expectations read_expectations(const ConfigValue& table, Duration run_d
   return {
       .max_takeover = read_optional_duration(table["max_takeover_ms"]),
       .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
+      .max_takeover_p999_ratio = read_optional_number(table["max_takeover_p999_ratio"]),
       .max_p99 = read_optional_duration(table["max_p99_ms"]),
       .max_added_delay = read_optional_duration(table["max_added_delay_ms"]),
       .max_added_delay_p999 = read_optional_duration(table["max_added_delay_p999_ms"]),

@@ -31,6 +31,15 @@ class WindowExpectationsTest : public testing::Test {
   RunRecord record{30s};
 };
 
+TEST_F(WindowExpectationsTest, TakeoverCanBeLimitedRelativeToFaultFreeDelay) {
+  description.expectations = {.max_takeover_p999_ratio = 1.5};
+  record.fault_free_added_delay.add_value(10ms);
+  record.takeover_by_event[0].delays[Direction::kDownlink].add_value(15ms);
+  EXPECT_THAT(find_violations(), testing::IsEmpty());
+  record.takeover_by_event[0].delays[Direction::kDownlink].add_value(16ms);
+  EXPECT_THAT(find_violations(), testing::SizeIs(1));
+}
+
 TEST_F(WindowExpectationsTest, IgnoresBinsOutsideWindow) {
   for (const std::size_t index : {9U, 20U}) {
     record.bins[index] = {.undelivered_count = 1};
