@@ -56,13 +56,13 @@ void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, T
   Host& proxy = world_.get_proxy_at(destination);
   Packet packet{datagram, Direction::kUplink, &proxy, {phone.address, transport}};
   world_.add_to_digest(datagram->bytes);
-  world_.budget_checker.check_uplink(*datagram);
   AccessLink& link = get_link(phone);
   if (transport == Transport::kTcp) {
     if (std::ranges::any_of(datagram->frames, is_relayed_frame))
       world_.delay_checker.check_tcp_fallback(phone);
     return write_to_stream(phone, packet);
   }
+  world_.budget_checker.check_uplink(*datagram);
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
   const std::size_t expiry_count = link.nat.get_expiry_count();

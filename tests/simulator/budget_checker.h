@@ -18,6 +18,7 @@ class BudgetChecker {
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
     kNewChallenge = checker::kPacketsPerChallenge,
+    kNewTcpConnection = checker::kPacketsPerTcpConnection,
     kNewEpoch = checker::kPacketsPerEpoch,
     kNewRoutes = checker::kPacketsPerRouteList,
     kNewFlow = checker::kPacketsPerNewFlow,

@@ -57,6 +57,7 @@ void PhoneStream::accept_connection() {
     return close_stream(0s);
   }
   state_ = State::kOpen;
+  world_.budget_checker.record_change(phone_, BudgetChecker::Change::kNewTcpConnection);
   proxy_process_ = proxy_.get_process_id();
   proxy_.add_exit_hook([this] { send_fin(0s); });
   transmit_packets(Direction::kUplink);
@@ -81,6 +82,7 @@ void PhoneStream::transmit_packets(Direction direction) {
     if (proxy_.get_process_id() != proxy_process_) return close_stream(2 * one_way_delay_);
     sender.stall_duration = 0s;
     world_.trace_packet("sent", sender.packets.front());
+    if (is_uplink) world_.budget_checker.check_uplink(*sender.packets.front().datagram);
     world_.access_network.schedule_arrival(one_way_delay_, phone_, sender.packets.front());
     try_transmit(is_uplink ? Direction::kDownlink : Direction::kUplink);  // Its acknowledgement.
   }

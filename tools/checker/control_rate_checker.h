@@ -24,6 +24,9 @@ class ControlRateChecker {
                    const ListedProxies& listed_proxies);
   // Call it before the phone handles the datagram.
   void record_downlink(std::uint32_t phone_index, MonotonicTime now, const RouteEvidence& evidence);
+  void record_tcp_connection(std::uint32_t phone_index, MonotonicTime now) {
+    add_change(phone_index, now, kPacketsPerTcpConnection);
+  }
   // After its NAT has lost mappings twice, a phone may shorten its interval.
   void record_lost_mapping(std::uint32_t phone_index);
   void record_control_packet(std::uint32_t phone_index, MonotonicTime now, RunTime run_time);

@@ -26,9 +26,10 @@ inline constexpr int kPacketBurst = 10;
 // P8: what each real change adds.
 inline constexpr int kPacketsPerNewFlow = 16;
 inline constexpr int kPacketsPerNewNetwork = 16;
-inline constexpr int kPacketsPerRouteList = 4;  // Also for a route's minority flag.
+inline constexpr int kPacketsPerRouteList = 2;  // Also for a route's minority flag.
 inline constexpr int kPacketsPerEpoch = 3;
-inline constexpr int kPacketsPerChallenge = 1;  // Of a new route, address or TCP connection.
+inline constexpr int kPacketsPerChallenge = 3;      // With a new token.
+inline constexpr int kPacketsPerTcpConnection = 3;  // Once it is established.
 inline constexpr Duration kAllowanceLifetime = 10s;
 
 // P8: the fleet's packet rate in any window, relative to its fault-free rate.

@@ -50,6 +50,7 @@ class AccessNetwork {
   // Receives a bounded number of datagrams, and returns whether that emptied every socket.
   bool poll_sockets();
 
+  [[nodiscard]] const FallbackStreams& get_streams() const { return streams_; }
   // With segmentation offload this is an upper bound, because the kernel counts packets.
   [[nodiscard]] std::uint64_t read_overflow_count() const;
 

@@ -41,12 +41,22 @@ void FallbackStreams::send_datagram(const Transit& transit) {
   stream.connection->write(frame_datagram(transit.datagram, buffer));
 }
 
+bool FallbackStreams::is_established(const FlowId& flow_id, std::uint16_t proxy_index) const {
+  const auto entry = streams_.find(StreamKey{get_random_bits(flow_id), proxy_index});
+  return entry != streams_.end() && !entry->second.attempt;
+}
+
 void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
                                   std::uint32_t phone_index, net::FileDescriptor socket) {
   Stream& stream = streams_[key];
   stream.phone_index = phone_index;
   stream.attempt = attempts_.insert(attempts_.end(), key);
   const auto handle_data = [this, key, &stream](ByteView data) {
+    if (stream.attempt) {
+      const MonotonicTime now = net::read_monotonic_time();
+      state_.control_rates.record_tcp_connection(stream.phone_index, now);
+      state_.record_packets(stream.phone_index, now, {.control_count = 1});  // Its first datagram.
+    }
     end_attempt(stream);
     return consume_framed_datagrams(
         data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });

@@ -28,6 +28,8 @@ class FallbackStreams {
 
   // Uses or opens the connection for the datagram's flow and proxy.
   void send_datagram(const Transit& transit);
+  // Returns whether that connection has received data. Until then, its datagrams are no packets.
+  [[nodiscard]] bool is_established(const FlowId& flow_id, std::uint16_t proxy_index) const;
 
  private:
   // The random bits of the flow ID, and the proxy index.

@@ -20,10 +20,12 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
   }
   flow->next_sequence_number = header.sequence_number + 1;
   const UplinkKind kind = classify_uplink(flow->secret, datagram);
-  state_.record_packets(current_index_, now_,
-                        kind == UplinkKind::kMessage
-                            ? checker::PacketCounts{.message_packet_count = 1}
-                            : checker::PacketCounts{.control_count = 1});
+  if (kind == UplinkKind::kMessage) {
+    state_.record_packets(current_index_, now_, {.message_packet_count = 1});
+  } else if (transport == Transport::kUdp ||
+             network_.get_streams().is_established(header.flow_id, *proxy_index)) {
+    state_.record_packets(current_index_, now_, {.control_count = 1});
+  }
   if (is_offline(now_, current_index_)) {
     const Transit transit{
         .proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};

@@ -78,10 +78,10 @@ TEST_F(ControlRateCheckerTest, CreditsOnlyRealChangesOfThePhone) {
   checker.set_node_change_count(1);
   EXPECT_EQ(count_allowed_datagrams(0s), 0);
   announce_routes(3, 1);
-  EXPECT_EQ(count_allowed_datagrams(0s), 4);
+  EXPECT_EQ(count_allowed_datagrams(0s), 2);
   announce_routes(3, 2);
   EXPECT_EQ(count_allowed_datagrams(0s), 3);
-  for (const int expected_count : {1, 0}) {
+  for (const int expected_count : {3, 0}) {
     checker.record_downlink(0, kOrigin, {.epoch_hash = 2, .is_challenge = true});
     EXPECT_EQ(count_allowed_datagrams(0s), expected_count);
   }
