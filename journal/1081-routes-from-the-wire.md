@@ -45,3 +45,11 @@ raise the ratio, and more messages do not.
 With 0.4.0 and two routes, 14 of the 20 runs of eleven fault scenarios and a rolling restart exceeded the bound, by 1.30 to 1.95, and no route deadline was missed. In the
 simulator's fleets of 30 to 200 phones the ratio was up to 7.7. Such a fleet has only about 100 packets in a window, so it detects ratios above about 1.7; the bound of 1.25
 needs the thousands of phones of `sigedge-load`.
+
+The first version also applied the bound to drains, and the replacement of all proxies failed it with 1.88. P8 speaks of failures and returns. Moving a route
+takes three packets, so no design can move all three routes within one interval at 1.25 times. The report's peak still includes drains.
+
+## Scenarios that stated the old promise
+
+`faults/successive-crashes` expected a repair within 5 s between three crashes 5 s apart. The new routes lost 35 of its 4,349 messages, within the new P2.
+Its third crash now comes when P2 has promised a second route, and it still expects no loss. `takeover/repair` expects the third route in place of the second.

@@ -196,8 +196,13 @@ bool FaultTimeline::covers_packet_rate(RunTime time) const {
       return interval.overlaps({time - recovery_time, time});
     });
   };
-  return !has_recent(overloads_, kOverloadRecoveryTime) &&
-         !has_recent(gateway_outages_, get_second_route_time(topology_.keepalive_interval));
+  const Duration repair_time = get_second_route_time(topology_.keepalive_interval);
+  const bool has_drain = absl::c_any_of(proxy_changes_, [&](const ProxyChange& change) {
+    return change.kind == ProxyChange::Kind::kDrain && change.time <= time &&
+           time <= change.time + repair_time;
+  });
+  return !has_drain && !has_recent(overloads_, kOverloadRecoveryTime) &&
+         !has_recent(gateway_outages_, repair_time);
 }
 
 RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {

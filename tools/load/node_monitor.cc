@@ -189,7 +189,10 @@ void NodeMonitor::add_metrics(const cluster::ProcessEntry& process,
   for (const service::MetricSample& sample : metrics.samples) {
     if (!sample.name.ends_with("_total") || sample.name.ends_with("_seconds_total")) continue;
     const std::string name = format_counter_name(sample);
-    std::uint64_t& previous_value = counters.values_by_name[name];
+    // A link's counters outlive the node's process.
+    std::uint64_t& previous_value = name.starts_with("link_")
+                                        ? link_counts_[std::pair(process.node->name, name)]
+                                        : counters.values_by_name[name];
     const auto value = static_cast<std::uint64_t>(sample.value);
     if (value <= previous_value) continue;
     const std::uint64_t increase = value - std::exchange(previous_value, value);

@@ -54,6 +54,7 @@ class NodeMonitor {
   std::vector<cluster::ProcessEntry> processes_;
   checker::RunRecord record_;
   std::map<pid_t, ProcessCounters> counters_by_pid_;
+  std::map<std::pair<std::string, std::string>, std::uint64_t> link_counts_;  // By node and name.
   std::map<std::string, std::uint64_t> write_counts_by_store_;
   std::jthread thread_;
 };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "checker/report.h"
+#include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {
 namespace {
@@ -48,6 +49,14 @@ TEST_F(PacketRateTest, ExpectationAlsoCoversPhonesWithoutRoute) {
   EXPECT_THAT(find_violations(), IsEmpty());
   description.expectations.max_packet_rate_ratio = 1.25;
   EXPECT_THAT(find_violations(), ElementsAre(StartsWith("expect.max_packet_rate_ratio")));
+}
+
+TEST(PacketRateCoverageTest, IncludesFailuresAndReturnsButNoDrain) {
+  const FaultTimeline timeline(make_topology(),
+                               {make_fault(Role::kProxy, 0, {10s, 20s}),
+                                make_fault(Role::kProxy, 1, {30s}, FaultKind::kAbsence)});
+  for (const RunTime time : {10s, 20s, 29s, 66s}) EXPECT_TRUE(timeline.covers_packet_rate(time));
+  EXPECT_FALSE(timeline.covers_packet_rate(65s));
 }
 
 TEST_F(PacketRateTest, ExpectationWithoutBaselineMakesRunInvalid) {
