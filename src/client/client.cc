@@ -34,6 +34,13 @@ std::size_t hash_message(ByteView message) {
   return std::hash<std::string_view>()(to_string_view(message));
 }
 
+// The keepalives of a flow that no proxy accepts are worth less than its replacement.
+Priority select_handshake_priority(Flow* flow) {
+  return flow == nullptr || flow->is_retired() || flow->get_paths().get_search().is_admitted()
+             ? Priority::kPeriodic
+             : Priority::kNeeded;
+}
+
 }  // namespace
 
 Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput& output)
@@ -82,16 +89,13 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
   handshake_address_number_ += std::exchange(handshake_failure_count_, 0) + 1;
   failed_addresses_.clear();
   handshake_allowed_at_ = now + kMinHandshakeDelay;
-  next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_,
+  next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_, budget_,
                                       handshake_ip_version_, current_flow_.get());
   next_flow_->send_due_datagrams(now, sender_.get_pending_count() != 0);
-  if (!current_flow_ || current_flow_->get_silence_deadline() <= now) promote_next_flow(now);
+  if (!current_flow_ || handshake_reason_ == HandshakeReason::kSilence) promote_next_flow(now);
 }
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
-  if (handshake_reason_ == HandshakeReason::kProxyScan) {
-    return finish_scan_step(now, /*has_verdict=*/retry_after.has_value());
-  }
   failed_addresses_.push_back(handshake_address_);
   // Backs off only after every configured address, or 3 of many, has failed.
   const std::size_t backoff_count =
@@ -103,25 +107,21 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   handshake_allowed_at_ = now + random_.generate_duration(delay, delay * 3 / 2);
 
   Flow* flow = get_newest_flow();
-  if (flow == nullptr) return;
-  if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
-  if (!retry_after && now < verdict_deadline_) {
-    return flow->get_paths().record_refused_connection(random_, list_handshake_addresses().size());
+  if (flow == nullptr || handshake_reason_ == HandshakeReason::kRenewal) return;
+  // Neither an outage nor congestion refuses a connection, so the next address need not wait.
+  const bool is_check = handshake_reason_ == HandshakeReason::kAdmissionCheck;
+  const bool tries_next_address = is_check && !retry_after && now < verdict_deadline_ &&
+                                  failed_addresses_.size() < list_handshake_addresses().size();
+  if (is_check ? !tries_next_address : !retry_after) {
+    flow->get_paths().get_search().record_failed_check();
   }
-  flow->get_paths().record_failed_connection(random_);
-  if (!retry_after) return;
-  flow->record_verdict(now, handshake_address_);
-  send_due_datagrams(now);
+  if (retry_after) record_verdict(now, /*is_admission=*/!is_check);
 }
 
 void Client::handle_admission(MonotonicTime now) {
-  if (handshake_reason_ == HandshakeReason::kProxyScan) {
-    if (Flow* flow = get_newest_flow()) flow->get_paths().record_scan_admission();
-    return finish_scan_step(now, /*has_verdict=*/true);
-  }
   handshake_allowed_at_ = now;
   admitted_address_ = handshake_address_;
-  retry_silent_flow(now);
+  record_verdict(now, /*is_admission=*/true);
 }
 
 void Client::handle_network_change(MonotonicTime now) {
@@ -133,8 +133,8 @@ void Client::handle_network_change(MonotonicTime now) {
   send_due_datagrams(now);
 }
 
-void Client::handle_stream_loss(MonotonicTime now) {
-  if (current_flow_) current_flow_->get_paths().record_stream_loss();
+void Client::handle_stream_loss(MonotonicTime now, const SocketAddress& address) {
+  if (current_flow_) current_flow_->record_stream_loss(address);
   send_due_datagrams(now);
 }
 
@@ -145,7 +145,7 @@ void Client::renew_flow(MonotonicTime now) {
 
 void Client::handle_timeout(MonotonicTime now) {
   if (previous_flow_deadline_ <= now) {
-    previous_flow_->close_routes_within_budget();
+    previous_flow_->close_routes(now, Priority::kPeriodic);
     previous_flow_.reset();
     previous_flow_deadline_ = kNoDeadline;
   }
@@ -178,7 +178,7 @@ MonotonicTime Client::get_next_deadline() const {
 
 void Client::close_flow() {
   for (Flow* flow : {current_flow_.get(), next_flow_.get(), previous_flow_.get()}) {
-    if (flow != nullptr) flow->close_routes();
+    if (flow != nullptr) flow->close_routes({}, Priority::kNone);
   }
 }
 
@@ -312,7 +312,7 @@ void Client::send_due_datagrams(MonotonicTime now) {
 
 void Client::promote_next_flow(MonotonicTime now) {
   if (current_flow_ && current_flow_->is_retired()) ++requested_renewal_count_;
-  if (previous_flow_) previous_flow_->close_routes_within_budget();
+  if (previous_flow_) previous_flow_->close_routes(now, Priority::kPeriodic);
   previous_flow_ = std::exchange(current_flow_, std::move(next_flow_));
   previous_flow_deadline_ = previous_flow_ ? now + kPreviousFlowLifetime : kNoDeadline;
   sender_.resend_overdue_messages(now, kGatewayPeer);
@@ -325,13 +325,11 @@ void Client::start_handshake(MonotonicTime now) {
       handshake_reason_ == HandshakeReason::kRenewal) {
     failed_addresses_.clear();
   }
-  if (handshake_reason_ == HandshakeReason::kProxyScan) {
-    const std::optional<SocketAddress> address = flow->take_scan_address(now);
-    if (!address) return;
-    handshake_address_ = *address;
-  } else {
-    handshake_address_ = select_handshake_address();
+  if (!budget_.try_spend(now, select_handshake_priority(flow))) {
+    handshake_allowed_at_ = now;
+    return;
   }
+  handshake_address_ = select_handshake_address();
   HandshakeRequest request{.proxy_address = handshake_address_, .reason = handshake_reason_};
   // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
   if (options_.nat64_prefix && (handshake_failure_count_ == 0 || random_.generate_u64() % 4 != 0)) {
@@ -341,16 +339,15 @@ void Client::start_handshake(MonotonicTime now) {
   const RttEstimator rtt = flow != nullptr ? flow->get_routes(now).rtt : RttEstimator{};
   // On a network that has been fast, an outage explains more failed checks than a slow link does.
   const bool is_outage_likely = request.stops_at_verdict() && flow != nullptr &&
-                                flow->get_paths().is_carrier_confirmed() &&
+                                !flow->get_paths().get_search().is_new_network() &&
                                 rtt.get_latest_sample() <= kVerdictTimeout / 3;
   if (handshake_failure_count_ >= kFailuresBeforeLongVerdictTimeout * (is_outage_likely ? 2 : 1)) {
     request.verdict_timeout = timing::kHandshakeStepTimeout;
   }
   // The SYNs that TCP retransmits would all arrive together when an outage ends. Every fourth check
   // allows for a round-trip time that has grown.
-  if (request.reason == HandshakeReason::kProxyScan ||
-      (request.reason == HandshakeReason::kAdmissionCheck && handshake_failure_count_ % 4 != 3)) {
-    if (rtt.has_estimate()) request.verdict_timeout = 2 * rtt.get_timeout(0) + 500ms;
+  if (is_outage_likely && handshake_failure_count_ % 4 != 3 && rtt.has_estimate()) {
+    request.verdict_timeout = 2 * rtt.get_timeout(0) + 500ms;
   }
   // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
   if (request.reason == HandshakeReason::kSilence) output_.replace_udp_sockets();
@@ -364,12 +361,9 @@ HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
   Flow* const flow = get_newest_flow();
   if (flow == nullptr) return HandshakeReason::kInitial;
   // A renewal's priority is for flows that work. After a mass outage it would cover every phone.
-  if (flow->get_silence_deadline() <= now) {
-    return flow->get_paths().is_admitted() ? HandshakeReason::kSilence
-                                           : HandshakeReason::kAdmissionCheck;
-  }
-  return flow->get_renewal_deadline() <= now ? HandshakeReason::kRenewal
-                                             : HandshakeReason::kProxyScan;
+  if (flow->get_silence_deadline() > now) return HandshakeReason::kRenewal;
+  return flow->get_paths().get_search().is_admitted() ? HandshakeReason::kSilence
+                                                      : HandshakeReason::kAdmissionCheck;
 }
 
 // The configured proxies may have left the cluster, so the attempts after a failure alternate
@@ -379,7 +373,7 @@ std::vector<SocketAddress> Client::list_handshake_addresses() const {
   const std::vector<SocketAddress>& configured = options_.proxy_addresses;
   Flow* const flow = get_newest_flow();
   const RouteIndexes ranked =
-      flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
+      flow != nullptr ? rank_routes(flow->get_route_table()) : RouteIndexes{};
   std::vector<SocketAddress> addresses;
   const auto add_address = [&](const SocketAddress& address) {
     if (handshake_reason_ == HandshakeReason::kRenewal ||
@@ -405,47 +399,28 @@ SocketAddress Client::select_handshake_address() {
   if (handshake_reason_ == HandshakeReason::kSilence && !has_failed(admitted_address_))
     return admitted_address_;
   const std::vector<SocketAddress> addresses = list_handshake_addresses();
-  std::optional<SocketAddress> drained_address;
   for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
     const SocketAddress& address =
         addresses[(handshake_failure_count_ + offset) % addresses.size()];
-    if (has_failed(address)) continue;
-    // A check that times out delays the next by up to several rounds.
-    if (handshake_reason_ != HandshakeReason::kAdmissionCheck ||
-        !get_newest_flow()->is_drained_address(address)) {
-      return address;
-    }
-    if (!drained_address) drained_address = address;
+    if (!has_failed(address)) return address;
   }
-  if (drained_address) return *drained_address;
   failed_addresses_.clear();
   return addresses[handshake_failure_count_ % addresses.size()];
 }
 
-// A scan is no attempt to obtain a flow, so it leaves the handshakes' backoff unchanged.
-void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
-  handshake_allowed_at_ = now + kMinHandshakeDelay;
-  Flow* const flow = get_newest_flow();
-  if (flow == nullptr) return;
-  if (has_verdict || now >= verdict_deadline_)
-    flow->get_paths().record_unrefused_scan_step(now, has_verdict);
-  if (has_verdict) flow->record_verdict(now, handshake_address_);
-  send_due_datagrams(now);
-}
-
 void Client::reset_handshake_backoff(MonotonicTime now) {
   if (handshake_allowed_at_ != kNoDeadline) handshake_allowed_at_ = now;
+  budget_.add_change(now, Change::kNetwork);
   handshake_address_number_ += std::exchange(handshake_failure_count_, 0);
   failed_addresses_.clear();
 }
 
 // Silence usually means that the network was down, and the flow's record is then intact. If phones
 // handshook as soon as a proxy is reachable, the end of an outage would be a handshake storm.
-void Client::retry_silent_flow(MonotonicTime now) {
+void Client::record_verdict(MonotonicTime now, bool is_admission) {
   Flow* flow = get_newest_flow();
-  if (flow == nullptr || flow->get_silence_deadline() > now) return;
-  flow->get_paths().record_admission();
-  flow->record_verdict(now, handshake_address_);
+  if (flow == nullptr || !flow->get_paths().get_search().is_silent()) return;
+  flow->record_verdict(handshake_address_, is_admission);
   send_due_datagrams(now);
   handshake_allowed_at_ = std::max(handshake_allowed_at_, now + kSilentFlowRetryTime);
 }
@@ -456,11 +431,9 @@ Flow* Client::get_newest_flow() const {
 
 MonotonicTime Client::get_handshake_deadline() const {
   if (options_.proxy_addresses.empty()) return kNoDeadline;
-  const Flow* flow = get_newest_flow();
-  if (flow == nullptr) return handshake_allowed_at_;
-  return std::max(handshake_allowed_at_,
-                  std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
-                            flow->get_scan_deadline()}));
+  Flow* const flow = get_newest_flow();
+  const MonotonicTime due_at = flow == nullptr ? MonotonicTime{} : std::min(flow->get_renewal_deadline(), flow->get_silence_deadline());
+  return budget_.get_spending_time(std::max(handshake_allowed_at_, due_at), select_handshake_priority(flow));
 }
 
 }  // namespace sigedge::client

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "client/client_types.h"
+#include "client/packet_budget.h"
 #include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
@@ -44,8 +45,9 @@ class Client final : private SenderLink {
 
   // Call after the local address changed or the device woke: contacts the routes at once.
   void handle_network_change(MonotonicTime now);
-  // A TCP connection that carried datagrams has closed, so its proxy cannot reach the phone.
-  void handle_stream_loss(MonotonicTime now);
+  // A TCP connection that carried datagrams has closed, so the proxy at `address` cannot reach the
+  // phone.
+  void handle_stream_loss(MonotonicTime now, const SocketAddress& address);
   // Obtains a new flow at once, and keeps using the current one until the new one answers.
   void renew_flow(MonotonicTime now);
 
@@ -98,9 +100,8 @@ class Client final : private SenderLink {
   [[nodiscard]] HandshakeReason select_handshake_reason(MonotonicTime now) const;
   [[nodiscard]] std::vector<SocketAddress> list_handshake_addresses() const;
   SocketAddress select_handshake_address();
-  void finish_scan_step(MonotonicTime now, bool has_verdict);
   void reset_handshake_backoff(MonotonicTime now);
-  void retry_silent_flow(MonotonicTime now);
+  void record_verdict(MonotonicTime now, bool is_admission);
   [[nodiscard]] Flow* get_newest_flow() const;
   [[nodiscard]] MonotonicTime get_handshake_deadline() const;
 
@@ -108,6 +109,7 @@ class Client final : private SenderLink {
   RandomSource& random_;
   ClientOutput& output_;
 
+  PacketBudget budget_;
   std::unique_ptr<Flow> current_flow_;   // Carries new messages.
   std::unique_ptr<Flow> next_flow_;      // Becomes current once a route of it answers.
   std::unique_ptr<Flow> previous_flow_;  // Receives what is still in flight, and is then closed.

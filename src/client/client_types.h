@@ -46,8 +46,6 @@ enum class HandshakeReason : std::uint8_t {
   // Precedes kSilence. It ends at the verdict, and if that admits the phone, the result is
   // Client::handle_admission().
   kAdmissionCheck,
-  // Looks for a running proxy while a message waits and no route answers. It ends in the same way.
-  kProxyScan,
 };
 
 // A verdict takes two round trips and no public-key work.
@@ -59,9 +57,7 @@ struct HandshakeRequest {
   HandshakeReason reason{};
   Duration verdict_timeout = kVerdictTimeout;
 
-  [[nodiscard]] bool stops_at_verdict() const {
-    return reason == HandshakeReason::kAdmissionCheck || reason == HandshakeReason::kProxyScan;
-  }
+  [[nodiscard]] bool stops_at_verdict() const { return reason == HandshakeReason::kAdmissionCheck; }
 };
 
 // TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers

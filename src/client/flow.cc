@@ -10,7 +10,6 @@ namespace {
 
 // AES-GCM's confidentiality limit for one key (RFC 9001 section 6.6).
 constexpr std::uint64_t kRenewalSequenceNumber = 1 << 23;
-constexpr Duration kMaxRttOfNewCarrier = 1500ms;  // Includes the round trip of a TCP handshake.
 
 std::uint32_t make_timestamp(MonotonicTime now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
@@ -19,10 +18,11 @@ std::uint32_t make_timestamp(MonotonicTime now) {
 }  // namespace
 
 Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
-           const ClientOptions& options, RandomSource& random, ClientOutput& output,
+           const ClientOptions& options, RandomSource& random, ClientOutput& output, PacketBudget& budget,
            IpVersion ip_version, const Flow* previous)
     : options_(options),
       output_(output),
+      budget_(budget),
       id_(grant.flow_id),
       secret_(secret),
       renewal_key_(grant.renewal_key),
@@ -31,7 +31,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       offset_sampled_at_(now),
       // Random, so that all phones do not contact the same address at once.
       discovery_address_index_(random.generate_u64()),
-      paths_(grant.keepalive, ip_version, options, routes_) {
+      paths_(grant.keepalive, ip_version, options, routes_, budget) {
   // The minimum bounds the handshake rate as a certificate, which caps the lifetime, runs out.
   const Duration lifetime =
       std::clamp<Duration>(grant.expires_at - grant.issued_at, 1s, kMaxFlowLifetime);
@@ -62,20 +62,16 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (!reader.is_valid()) return DropReason::kMalformed;
 
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
-    if (!apply_resync(now, *resync, header.epoch, echo, path)) return DropReason::kReplay;
+    if (!apply_resync(now, received.frames, header.epoch, echo, path)) return DropReason::kReplay;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
     return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
   }
   if (route == nullptr || echo < route->min_echo) {
-    // A prompt names its sender in an alert. Under a validated epoch, it can only be old.
+    // A prompt names its sender. Under the epoch of an open route, it can only be old.
     const auto* alert = echo == 0 ? find_frame<RouteAlertFrame>(received.frames) : nullptr;
-    if (route == nullptr) {
-      const Route* sender = alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr;
-      const bool is_replaced =
-          alert != nullptr && sender == nullptr && paths_.count_answering_paths() >= 2;
-      if (!is_replaced) paths_.record_prompt(now, sender, header.epoch, echo);
-    } else if (route->path.validation != Path::Validation::kComplete) {
-      paths_.record_prompt(now, route, header.epoch, echo);
+    if (route == nullptr || route->path.state != Path::State::kOpen) {
+      paths_.record_prompt(now, alert != nullptr ? routes_.find_route(alert->proxy_id) : route,
+                           header.epoch);
     }
     return DropReason::kStaleEpoch;
   }
@@ -91,13 +87,14 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     return ReceivedFrames{received.proxy_id};
   }
   route->latest_echo = std::max(route->latest_echo, echo);
-  route->is_epoch_confirmed = true;
   const bool was_connected = is_connected();
+  const bool was_silent = paths_.get_search().is_silent();
+  const bool is_new_stream = path.transport == Transport::kTcp && !route->path.has_replied();
   const bool was_unavailable = route->path.is_unavailable;
   const Carrier previous_carrier = paths_.get_carrier();
   handle_frames(now, *route, get_carrier(*route, path), received.frames);
   received.has_changed_paths =
-      (!was_connected && is_connected()) || paths_.get_carrier() != previous_carrier ||
+      (!was_connected && is_connected()) || (was_silent && !paths_.get_search().is_silent()) || is_new_stream || paths_.get_carrier() != previous_carrier ||
       (!was_unavailable && find_frame<UnavailableFrame>(received.frames) != nullptr);
   return received;
 }
@@ -125,34 +122,23 @@ void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
   paths_.send_due_datagrams(now, has_pending_messages, *this);
 }
 
-void Flow::record_verdict(MonotonicTime now, const SocketAddress& address) {
+void Flow::record_verdict(const SocketAddress& address, bool is_admission) {
+  verdict_address_ = address;
+  paths_.get_search().record_verdict(is_admission);
+}
+
+void Flow::record_stream_loss(const SocketAddress& address) {
   for (Route& route : routes_) {
-    if (get_address(route, get_ip_version(address)) == address) paths_.record_running_route(route);
+    if (get_address(route, get_ip_version(address)) == address) route.path = {.rtt = route.path.rtt};
   }
-  const std::vector<SocketAddress>& configured = options_.proxy_addresses;
-  const auto entry = std::ranges::find(configured, address);
-  if (entry == configured.end()) return;
-  discovery_sequence_number_ = 0;
-  discovery_address_index_ = entry - configured.begin() + configured.size() - 1;
-  if (!is_route_address(address)) paths_.record_unlisted_proxy(now);
 }
 
-std::optional<SocketAddress> Flow::take_scan_address(MonotonicTime now) {
-  std::vector<SocketAddress> addresses = options_.proxy_addresses;
-  std::erase_if(addresses, std::bind_front(&Flow::is_route_address, this));
-  const std::optional<std::size_t> step_index = paths_.take_scan_step(now, addresses.size());
-  if (!step_index) return std::nullopt;
-  if (*step_index == 0) {
-    return get_address(routes_[paths_.get_ranking().ranked.front()],
-                       paths_.get_carrier().ip_version);
-  }
-  // The flow ID's last byte is random, so that all phones do not contact the same address at once.
-  return addresses[(id_.bytes.back() + *step_index) % addresses.size()];
-}
-
-void Flow::close_routes() {
+void Flow::close_routes(MonotonicTime now, Priority priority) {
   for (const Route& route : routes_) {
-    if (route.path.was_contacted()) send_close(route);
+    if (route.path.was_contacted() &&
+        (priority == Priority::kNone || budget_.try_spend(now, priority))) {
+      send_close(route);
+    }
   }
 }
 
@@ -172,7 +158,7 @@ Preamble Flow::make_preamble(MonotonicTime now) const {
 }
 
 PeerRoutes Flow::get_routes(MonotonicTime now) const {
-  PeerRoutes routes = select_message_routes(routes_, paths_.get_ranking());
+  PeerRoutes routes = paths_.get_message_routes();
   routes.cluster_time = get_cluster_time(now);
   return routes;
 }
@@ -186,7 +172,7 @@ ClientStatus Flow::get_status() const {
   if (paths_.has_connected()) {
     status.connectivity = is_connected() ? Connectivity::kConnected : Connectivity::kInterrupted;
   }
-  if (const RouteIndexes ranked = paths_.get_ranking().ranked; !ranked.empty()) {
+  if (const RouteIndexes ranked = rank_routes(routes_); !ranked.empty()) {
     status.serving_address = get_address(routes_[ranked.front()], carrier.ip_version);
   }
   return status;
@@ -194,9 +180,9 @@ ClientStatus Flow::get_status() const {
 
 std::vector<RouteStatus> Flow::list_routes() const {
   std::vector<RouteStatus> routes;
-  for (const std::uint8_t index : paths_.get_ranking().ranked) {
+  for (const std::uint8_t index : rank_routes(routes_)) {
     const Route& route = routes_[index];
-    if (!route.is_listed && !route.path.is_answering()) continue;
+    if (!route.is_planned && !route.path.is_answering()) continue;
     routes.push_back(
         {get_address(route, paths_.get_carrier().ip_version), route.path.is_answering()});
   }
@@ -205,38 +191,42 @@ std::vector<RouteStatus> Flow::list_routes() const {
 
 void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) {
   FrameList frames;
-  if (keepalive.challenge_token) frames.emplace_back(PathResponseFrame{*keepalive.challenge_token});
-  frames.emplace_back(
-      KeepaliveFrame{make_timestamp(now), keepalive.requests_routes ? membership_digest_ : 0});
-  frames.emplace_back(keepalive.status);
-  if (!route.path.has_policy) {
+  if (route.path.challenge_token && keepalive.carrier == paths_.get_carrier()) {
+    frames.emplace_back(PathResponseFrame{*route.path.challenge_token});
+  }
+  frames.emplace_back(KeepaliveFrame{make_timestamp(now), keepalive.report ? list_digest_ : 0});
+  frames.emplace_back(PhoneStatusFrame{.is_quiet = keepalive.is_quiet});
+  if (keepalive.report) frames.emplace_back(*keepalive.report);
+  if (keepalive.report && !has_policy_) {
     frames.emplace_back(KeepalivePolicyFrame{paths_.get_interval().get_interval()});
   }
-  send_frames(route, keepalive.carrier, frames);
+  if (paths_.get_search().is_silent()) {
+    probe_number_ = sealer_.get_next_sequence_number();
+    probe_address_ = get_address(route, keepalive.carrier.ip_version);
+  }
+  send_frames(route, keepalive.carrier, frames, keepalive.traffic_class);
 }
 
 // No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
 void Flow::send_discovery(MonotonicTime now) {
   // The search tries the routes anyway, so their addresses come last.
-  const std::size_t address_count = options_.proxy_addresses.size();
-  for (std::size_t count = 0; count <= address_count; ++count) {
-    discovery_address_index_ = (discovery_address_index_ + 1) % address_count;
-    if (!is_route_address(get_configured_address(discovery_address_index_)) || paths_.is_admitted())
-      break;
+  const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
+  for (std::size_t count = 0; count <= addresses.size(); ++count) {
+    discovery_address_index_ = (discovery_address_index_ + 1) % addresses.size();
+    if (!is_route_address(addresses[discovery_address_index_])) break;
   }
-  discovery_sequence_number_ = sealer_.get_next_sequence_number();
-  Route route{.entry = {.address = get_configured_address(discovery_address_index_)}};
+  Route route{.entry = {.address = std::exchange(verdict_address_, {}).value_or(addresses[discovery_address_index_])}};
   open_epoch(route, Epoch{});
-  send_keepalive(now, route, {paths_.get_carrier()});
+  send_keepalive(now, route, {paths_.get_carrier(), TrafficClass::kKeepalive});
 }
 
 void Flow::send_mtu_probe(const Route& route) {
   send_frames(route, {Transport::kUdp, paths_.get_carrier().ip_version},
-              {make_mtu_probe(Direction::kUplink)});
+              {make_mtu_probe(Direction::kUplink)}, TrafficClass::kPathCheck);
 }
 
 void Flow::send_close(const Route& route) {
-  send_frames(route, paths_.get_carrier(), {CloseFrame{}});
+  send_frames(route, paths_.get_carrier(), {CloseFrame{}}, TrafficClass::kKeepalive);
 }
 
 bool Flow::has_both_ip_versions(const Route& route) {
@@ -248,63 +238,41 @@ bool Flow::has_both_ip_versions(const Route& route) {
 void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
                          const FrameList& frames) {
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
-  const Duration rtt =
-      reply != nullptr ? std::chrono::milliseconds(make_timestamp(now) - reply->timestamp) : 0ms;
-  // A carrier that has needed TCP's retransmissions is no better than the current one.
-  if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected() &&
-      !paths_.accept_slow_reply(now)) {
-    return;
-  }
   // The first keepalive on a stream has waited for the connection.
   const bool is_sample = reply != nullptr && carrier == paths_.get_carrier() &&
                          (carrier.transport == Transport::kUdp || reply->is_path_validated);
-  paths_.record_datagram(now, route, carrier, frames);
+  const bool has_plan = paths_.record_datagram(now, route, carrier, frames);
   if (is_sample) {
+    const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
     route.path.rtt.add_sample(rtt);
     sample_clock(now, route, reply->cluster_time, rtt);
   }
-
-  const ProxyId sender_id = route.entry.proxy_id;
-  const bool is_trusted = paths_.is_trusted(route);
-  // The other frames refer to the new list, whatever their order.
-  const auto* list = find_frame<RoutesFrame>(frames);
-  if (list != nullptr && is_trusted) {
-    // Two proxies whose views differ can alternate their lists, which is no change.
-    const std::uint32_t digest = list->routes.membership_digest;
-    const bool is_new_view =
-        std::exchange(membership_digests_by_proxy_[sender_id], digest) != digest;
-    // Nor does a list that keeps the active routes call for a datagram, if those answer.
-    const ProxyIdList settled_ids = paths_.list_settled_proxies();
-    if (apply_route_list(list->routes) && is_new_view &&
-        (settled_ids.empty() || settled_ids != paths_.list_settled_proxies())) {
-      paths_.record_change(now, Change::kRoute);
-    }
+  has_policy_ |= find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+  if (find_frame<RenewFrame>(frames) != nullptr) {
+    is_retired_ = true;
+    request_renewal();
   }
-  for (const Frame& frame : frames) {
-    if (const auto* alert = std::get_if<RouteAlertFrame>(&frame)) {
-      const bool has_returned =
-          list != nullptr &&
-          std::ranges::count(list->routes.entries, alert->proxy_id, &RouteEntry::proxy_id) != 0;
-      paths_.record_alert(reply == nullptr ? routes_.find_route(sender_id) : nullptr,
-                          alert->proxy_id, is_trusted && !has_returned);
-    } else if (const auto* alternate = std::get_if<AlternateRoutesFrame>(&frame)) {
-      routes_.apply_alternate_routes(alternate->routes);
-    } else if (std::holds_alternative<RenewFrame>(frame)) {
-      is_retired_ = true;
-      request_renewal();
-    }
+  // Without a plan, the round asks the other routes too, whose clocks may confirm this one.
+  if (has_plan && !route.is_clock_behind) {
+    const std::optional<GatewayOfferFrame> offer = route.path.offer;
+    if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
+    const auto* plan = find_frame<RoutePlanFrame>(frames);
+    has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
+    paths_.record_plan(now, plan, offer);
+  }
+  if (const auto* alternate = find_frame<AlternateRoutesFrame>(frames)) {
+    routes_.apply_alternate_routes(alternate->routes);
   }
 }
 
-bool Flow::apply_route_list(const RouteList& routes) {
-  membership_digest_ = routes.membership_digest;
-  if (routes.entries.empty()) return false;
-  const bool has_changed = routes_.apply_route_list(routes);
+void Flow::apply_route_list(const RouteList& routes) {
+  list_digest_ = routes.digest;
+  if (routes.entries.empty()) return;
+  routes_.apply_route_list(routes);
   infer_nat64_prefix();
   for (Route& route : routes_) {
     if (route.min_echo == 0) open_epoch(route, route.entry.epoch);
   }
-  return has_changed;
 }
 
 void Flow::open_epoch(Route& route, const Epoch& epoch) {
@@ -317,42 +285,41 @@ void Flow::open_epoch(Route& route, const Epoch& epoch) {
 
 // Returns false if `trigger` predates the route's current epoch, because a replayed resync would
 // then set the route back to a dead epoch (I3).
-bool Flow::apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoch& epoch,
+bool Flow::apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                         std::uint64_t trigger, ArrivalPath path) {
-  const bool is_discovery = trigger != 0 && trigger == discovery_sequence_number_;
-  Route* route = routes_.find_route(resync.proxy_id);
-  if (route == nullptr && is_discovery) {
-    route = &routes_.add_unlisted_route(
-        {resync.proxy_id, get_configured_address(discovery_address_index_)});
-  }
-  if (route == nullptr) paths_.record_resync_of_unknown_proxy(epoch);
+  const ProxyId proxy_id = find_frame<ResyncFrame>(frames)->proxy_id;
+  const bool is_discovery = trigger != 0 && trigger == probe_number_ && paths_.get_search().is_silent();
+  Route* route = routes_.find_route(proxy_id);
+  if (route == nullptr && is_discovery) route = &routes_.add_unlisted_route({proxy_id, probe_address_});
   if (route == nullptr || trigger < route->min_echo) return false;
+  const auto* address = find_frame<ProxyAddressFrame>(frames);
+  const bool has_moved = address != nullptr && route->set_address(address->address);
   // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
   // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.
   const bool is_new_epoch = route->min_echo == 0 || route->entry.epoch != epoch;
-  if (!is_discovery && !is_new_epoch) return false;
+  if (!is_discovery && !is_new_epoch && !has_moved) return false;
 
-  if (is_discovery && !route->path.is_responsive()) {
-    route->configured_address_number = discovery_address_index_ + 1;
-  }
+  // The phone may be unable to reach the address that the proxy advertises.
+  if (is_discovery && !is_route_address(probe_address_)) route->observed_address = probe_address_;
   // Otherwise a replay of this resync could add the route again after it was removed.
-  if (is_discovery) discovery_sequence_number_ = 0;
+  if (is_discovery) probe_number_ = 0;
   if (is_new_epoch) open_epoch(*route, epoch);
   route->latest_echo = trigger;
-  route->is_epoch_confirmed = true;
   has_resynced_ = true;
   paths_.record_resync(now, *route, get_carrier(*route, path), is_new_epoch);
   return true;
 }
 
-void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& frames) {
+void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& frames,
+                       TrafficClass traffic_class) {
   PlaintextBuffer plaintext_buffer;
   ByteWriter plaintext(plaintext_buffer);
   for (const Frame& frame : frames) write_frame(plaintext, frame);
   DatagramBuffer buffer;
-  output_.send_datagram(get_address(route, carrier.ip_version), carrier.transport,
-                        sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch,
-                                              plaintext.get_written(), buffer));
+  output_.send_datagram(
+      get_address(route, carrier.ip_version), carrier.transport,
+      sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch, plaintext.get_written(),
+                            buffer, has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary));
 }
 
 // DNS64 synthesizes the configured addresses, but not those of a route list.
@@ -367,31 +334,17 @@ void Flow::infer_nat64_prefix() {
 }
 
 SocketAddress Flow::get_address(const Route& route, IpVersion ip_version) const {
-  const bool is_listed_address = route.configured_address_number == 0;
-  const SocketAddress& address = is_listed_address
-                                     ? route.entry.address
-                                     : get_configured_address(route.configured_address_number - 1);
+  const bool is_listed_address = route.observed_address.port == 0;
+  const SocketAddress& address = is_listed_address ? route.entry.address : route.observed_address;
   if (get_ip_version(address) == ip_version) return address;
   if (is_listed_address && route.alternate_address.port != 0) return route.alternate_address;
   const auto& prefix = options_.nat64_prefix ? options_.nat64_prefix : inferred_nat64_prefix_;
   return prefix ? prefix->translate_address(address) : address;
 }
 
-// The list can shrink when its host names are resolved again.
-const SocketAddress& Flow::get_configured_address(std::size_t index) const {
-  return options_.proxy_addresses[index % options_.proxy_addresses.size()];
-}
-
 bool Flow::is_route_address(const SocketAddress& address) const {
   return std::ranges::any_of(routes_,
                              [&](const Route& route) { return route.entry.address == address; });
-}
-
-bool Flow::is_drained_address(const SocketAddress& address) const {
-  return std::ranges::any_of(routes_, [&](const Route& route) {
-    return !route.is_listed && route.path.is_unavailable &&
-           get_address(route, get_ip_version(address)) == address;
-  });
 }
 
 // A route with an address in only one IP version uses it under either carrier.

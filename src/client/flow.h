@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "base/result.h"
 #include "client/path_model.h"
 #include "protocol/datagram.h"
@@ -24,7 +22,7 @@ class Flow final : private PathOutput {
   // Continues with what `previous`, unless it is null, has learned about the phone's network and
   // the cluster's time. The reference arguments must outlive the Flow.
   Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
-       const ClientOptions& options, RandomSource& random, ClientOutput& output,
+       const ClientOptions& options, RandomSource& random, ClientOutput& output, PacketBudget& budget,
        IpVersion ip_version = IpVersion::kIpv4, const Flow* previous = nullptr);
 
   // The returned frames refer to `buffer`.
@@ -37,30 +35,26 @@ class Flow final : private PathOutput {
   void send_ack(ProxyId proxy_id, const AckFrame& ack);
   void add_rtt_sample(ProxyId proxy_id, Duration rtt);
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages);
-  // The proxy at `address` has sent a verdict, so it is running.
-  void record_verdict(MonotonicTime now, const SocketAddress& address);
-  // Returns the best route's address, then each configured one that is not a route's, and then
-  // nothing.
-  std::optional<SocketAddress> take_scan_address(MonotonicTime now);
+  // The proxy at `address` has sent a verdict to a silent flow, so it is running.
+  void record_verdict(const SocketAddress& address, bool is_admission);
+  void record_stream_loss(const SocketAddress& address);
   void request_renewal() { renew_at_ = {}; }
-  void close_routes();
-  // For a replaced flow. The other routes reach their idle timeout.
-  void close_routes_within_budget() { paths_.close_paths(*this); }
+  // With Priority::kNone, it ignores the budget. Routes without a CLOSE reach their idle timeout.
+  void close_routes(MonotonicTime now, Priority priority);
 
   [[nodiscard]] MonotonicTime get_next_deadline() const;
   PathModel& get_paths() { return paths_; }
   [[nodiscard]] const FlowId& get_id() const { return id_; }
   [[nodiscard]] const RouteTable& get_route_table() const { return routes_; }
   [[nodiscard]] ClusterTime get_cluster_time(MonotonicTime now) const;
-  // Returns whether the proxy at `address` has become unavailable and unlisted.
-  [[nodiscard]] bool is_drained_address(const SocketAddress& address) const;
   [[nodiscard]] bool is_expired(MonotonicTime now) const;
   [[nodiscard]] bool is_connected() const { return paths_.count_answering_paths() != 0; }
   // Returns whether a proxy has sent a RenewFrame.
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
-  [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
-  [[nodiscard]] MonotonicTime get_scan_deadline() const { return paths_.get_scan_deadline(); }
+  [[nodiscard]] MonotonicTime get_silence_deadline() const {
+    return paths_.get_search().get_silence_deadline(options_.silence_timeout);
+  }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
@@ -77,15 +71,13 @@ class Flow final : private PathOutput {
 
   // flow.cc: epochs, addresses and datagrams.
   void handle_frames(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
-  // Returns whether the listed proxies have changed.
-  bool apply_route_list(const RouteList& routes);
+  void apply_route_list(const RouteList& routes);
   void open_epoch(Route& route, const Epoch& epoch);
-  bool apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoch& epoch,
+  bool apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                     std::uint64_t trigger, ArrivalPath path);
-  void send_frames(const Route& route, Carrier carrier, const FrameList& frames);
+  void send_frames(const Route& route, Carrier carrier, const FrameList& frames, TrafficClass traffic_class = {});
   void infer_nat64_prefix();
   [[nodiscard]] Carrier get_carrier(const Route& route, ArrivalPath path) const;
-  [[nodiscard]] const SocketAddress& get_configured_address(std::size_t index) const;
   [[nodiscard]] bool is_route_address(const SocketAddress& address) const;
 
   // flow_clock.cc: cluster time.
@@ -95,6 +87,7 @@ class Flow final : private PathOutput {
 
   const ClientOptions& options_;
   ClientOutput& output_;
+  PacketBudget& budget_;
 
   FlowId id_;
   SecretKey secret_;
@@ -110,11 +103,13 @@ class Flow final : private PathOutput {
 
   bool is_retired_ = false;
   std::optional<Nat64Prefix> inferred_nat64_prefix_;
-  std::uint32_t membership_digest_ = 0;
-  // Of each proxy's latest route list. They outlive the routes, which another list can remove.
-  std::map<ProxyId, std::uint32_t> membership_digests_by_proxy_;
-  // Of the latest keepalive to a configured address. The sequence number is 0 once it is answered.
-  std::uint32_t discovery_sequence_number_ = 0;
+  bool has_traffic_classes_ = false;
+  bool has_policy_ = false;
+  std::uint32_t list_digest_ = 0;
+  // Of the latest keepalive of a silent flow. The sequence number is 0 once it is answered.
+  std::uint32_t probe_number_ = 0;
+  SocketAddress probe_address_;
+  std::optional<SocketAddress> verdict_address_;  // Until the next discovery.
   std::uint16_t discovery_address_index_;
   RouteTable routes_;
   PathModel paths_;

@@ -25,15 +25,11 @@ MonotonicTime Flow::to_monotonic_time(ClusterTime time) const {
 void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt) {
   if (rtt > kMaxClockSampleRtt) return;
   Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
-  const bool was_behind = route.is_clock_behind;
   route.is_clock_behind = offset < cluster_time_offset_ - kMaxClockSampleRtt;
   if (route.is_clock_behind) {
     // Proxies that are behind by different amounts confirm only the smaller step.
     offset = max_rejected_offset_ = std::max(max_rejected_offset_, offset);
-    if (!is_step_back_confirmed(now)) {
-      if (!was_behind) paths_.record_doubt();
-      return;
-    }
+    if (!is_step_back_confirmed(now)) return;
     for (Route& other : routes_) other.is_clock_behind = false;
   }
   cluster_time_offset_ = offset;
@@ -47,7 +43,7 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
 // two intervals in which no reply has supported the current offset.
 bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
-    return route.is_clock_behind && route.path.is_open && route.path.is_responsive();
+    return route.is_clock_behind && route.path.was_contacted() && route.path.timeout_count == 0;
   });
   const bool has_other_source = std::ranges::any_of(routes_, [](const Route& route) {
     return !route.is_clock_behind && route.path.is_answering();

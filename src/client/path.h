@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "client/client_types.h"
-#include "client/control_budget.h"
+#include "client/packet_budget.h"
 #include "messaging/rtt_estimator.h"
 #include "protocol/frames.h"
 
@@ -20,64 +20,65 @@ struct Carrier {
 
 // What a phone knows about one proxy, as reached over the flow's carrier.
 struct Path {
-  static constexpr int kTimeoutsBeforeFailure = 3;
+  static constexpr int kMissedRoundsBeforeFailure = 2;
 
-  enum class Validation : std::uint8_t {
-    kComplete,
-    kPending,     // The proxy may not know the phone's address.
-    kNewAddress,  // The proxy has reported a change of it.
-    kNewCarrier,  // The phone has caused the change itself.
+  enum class State : std::uint8_t {
+    kClosed,
+    kOpening,  // The proxy has replied, but does not yet carry the phone's messages.
+    kMoved,    // It was open, and the phone's address may have changed since.
+    kOpen,     // The proxy has validated the phone's address.
   };
 
-  // Evidence from replies and timeouts.
   RttEstimator rtt;
-  std::uint8_t unanswered_count = 0;  // Timeouts since the latest reply.
-  Validation validation = Validation::kPending;
-  bool is_open = false;       // The proxy has sent a datagram, so it holds the flow.
-  bool has_answered = false;  // It has been validated and available at some time.
-  bool is_suspect = false;    // Since its timeout, another path has replied.
-  bool has_failed = false;    // It kept timing out while another path worked, or was reported lost.
-
-  // What the proxy has said.
-  bool is_unavailable = false;
-  std::uint8_t unavailable_count = 0;  // Of consecutive keepalive replies, up to 2.
-  bool is_starting = false;      // It has a new epoch, and has not been available in this round.
-  bool has_policy = false;       // It answers MTU probes.
-  bool lacks_extension = false;  // It ignores gateway names.
+  State state = State::kClosed;
+  bool is_unavailable = false;  // The proxy has no gateway, or is draining.
   std::optional<GatewayOfferFrame> offer;
 
-  // What the phone has sent, or is about to send.
-  ProxyId reported_proxy_id{};         // The other route, as the proxy knows it.
-  Priority request = Priority::kNone;  // Of a keepalive that some evidence calls for.
-  bool is_round_due = false;           // It has yet to get this round's keepalive.
-  bool is_close_due = false;
-  bool is_awaited = false;       // The next keepalive answers a prompt or a resync.
-  bool is_probing = false;       // A keepalive is in flight.
-  std::uint8_t probe_count = 0;  // Keepalives since it last answered.
-  // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.
+  // Any reply resets these three.
+  std::uint8_t timeout_count = 0;       // Of keepalives and fragments.
+  std::uint8_t missed_round_count = 0;  // Of the rounds in which a keepalive timed out.
+  bool has_missed_round = false;
+
+  std::uint8_t reply_age = 0;      // In rounds, of the latest keepalive reply.
+  std::uint8_t attempt_count = 0;  // Of this round's keepalives since it was last open.
+  Priority due = Priority::kNone;  // Of the next keepalive.
+  bool is_probing = false;         // A keepalive awaits its reply.
+  bool has_free_answer = true;
+  // Of the latest challenge. Each keepalive repeats the answer until the path is validated.
   std::optional<std::uint64_t> challenge_token;
-  Carrier challenge_carrier;
-  // The low bits of the echo of this round's first challenge that replaced `challenge_token`.
-  std::optional<std::uint16_t> rebinding_echo;
   MonotonicTime reply_deadline = kNoDeadline;
-  MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.
   MonotonicTime retry_at;
 
-  [[nodiscard]] bool was_contacted() const { return is_open || probe_count != 0; }
-  [[nodiscard]] bool is_responsive() const { return unanswered_count == 0 && !has_failed; }
+  [[nodiscard]] bool was_contacted() const { return state != State::kClosed || attempt_count != 0; }
+  // Returns whether the proxy has sent a datagram to the phone's current address and carrier.
+  [[nodiscard]] bool has_replied() const {
+    return state == State::kOpen || state == State::kOpening || challenge_token;
+  }
   // Returns whether it carries messages in both directions, as far as the phone knows.
   [[nodiscard]] bool is_answering() const {
-    return has_answered && is_responsive() && !is_unavailable;
+    return state >= State::kMoved && timeout_count == 0 && !is_unavailable;
   }
-  [[nodiscard]] bool is_failing() const { return has_failed || unanswered_count > 1; }
+  [[nodiscard]] bool has_failed() const { return missed_round_count >= kMissedRoundsBeforeFailure; }
   [[nodiscard]] bool is_minority() const { return offer && offer->is_minority; }
+  // Returns whether its proxy may be cut off from the rest of the cluster.
+  [[nodiscard]] bool is_isolated() const {
+    return is_minority() || (offer && offer->gateway_ids.front() == GatewayId{});
+  }
   [[nodiscard]] bool offers_gateway(GatewayId gateway_id) const {
     return offer && gateway_id != GatewayId{} &&
            std::ranges::count(offer->gateway_ids, gateway_id) != 0;
   }
 
-  void require_validation(Validation cause) { validation = std::max(validation, cause); }
-  void request_keepalive(Priority priority) { request = std::min(request, priority); }
+  // A queue must not multiply keepalives, so the timeout exceeds the latest round trip.
+  [[nodiscard]] Duration get_probe_timeout(Duration min_timeout = 750ms) const {
+    return std::max(min_timeout, rtt.get_latest_sample() * 5 / 4);
+  }
+  void request_keepalive(Priority priority) { due = std::min(due, priority); }
 };
+
+// Returns the time from the last of `attempt_count` unanswered attempts until the next.
+inline Duration compute_backoff(Duration timeout, int attempt_count) {
+  return timeout * (1 << std::clamp(attempt_count - 1, 0, 4));
+}
 
 }  // namespace sigedge::client

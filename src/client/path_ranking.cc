@@ -1,73 +1,13 @@
 #include "client/path_ranking.h"
 
-#include <absl/algorithm/container.h>
-
 #include <numeric>
 #include <tuple>
 
 namespace sigedge::client {
 namespace {
 
-// In order of preference.
-enum class Standing : std::uint8_t {
-  kAnswering,
-  kUnanswered,  // It answered until a recent timeout.
-  kSuspect,
-  kMinority,
-  kFailing,
-  kUntried,
-  kUnavailable,
-  kFailed,
-  kLost,  // It has failed, and the cluster no longer lists it.
-};
-
-Standing get_standing(const Route& route) {
-  const Path& path = route.path;
-  if (path.has_failed) return route.is_listed ? Standing::kFailed : Standing::kLost;
-  if (path.is_unavailable) {
-    // Congestion also closes trunks, and must not send every phone to another proxy.
-    const bool may_be_transient =
-        route.is_listed && path.has_answered && !path.is_minority() && path.unavailable_count < 2;
-    return may_be_transient ? Standing::kFailing : Standing::kUnavailable;
-  }
-  if (path.is_minority()) return Standing::kMinority;
-  if (!path.has_answered) return Standing::kUntried;
-  if (path.is_suspect) return path.is_failing() ? Standing::kFailing : Standing::kSuspect;
-  return path.unanswered_count == 0 ? Standing::kAnswering : Standing::kUnanswered;
-}
-
-// Returns the standing that the path can be expected to have after its next reply.
-Standing get_prospect(const Route& route) {
-  const Standing standing = get_standing(route);
-  return standing <= Standing::kUntried && standing != Standing::kMinority ? Standing::kAnswering
-                                                                           : standing;
-}
-
-// Equal paths keep the order of the route list, except that failed ones take turns.
-RouteIndexes sort_routes(const RouteTable& routes, Standing (*get_key)(const Route&)) {
-  RouteIndexes indexes(routes.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::sort(indexes, {}, [&](std::uint8_t index) {
-    const Path& path = routes[index].path;
-    return std::tuple(get_key(routes[index]), path.has_failed ? path.retry_at : MonotonicTime{},
-                      index);
-  });
-  return indexes;
-}
-
-RouteIndexes take_first_routes(const RouteTable& routes, RouteIndexes indexes, std::size_t count) {
-  while (indexes.size() > count ||
-         (!indexes.empty() && get_standing(routes[indexes.back()]) == Standing::kLost)) {
-    indexes.pop_back();
-  }
-  return indexes;
-}
-
 // Prefers a gateway that both paths offer, so that either copy suffices.
-std::optional<GatewayId> select_gateway(const RouteTable& routes, const RouteIndexes& ranked,
-                                        std::size_t copy_count) {
-  const Path& second = routes[ranked[copy_count - 1]].path;
-  if (routes[ranked[0]].path.lacks_extension || second.lacks_extension) return std::nullopt;
+GatewayId select_gateway(const RouteTable& routes, const RouteIndexes& ranked, const Path& second) {
   for (const std::uint8_t index : ranked) {
     const std::optional<GatewayOfferFrame>& offer = routes[index].path.offer;
     if (!offer || offer->gateway_ids.front() == GatewayId{}) continue;
@@ -79,60 +19,58 @@ std::optional<GatewayId> select_gateway(const RouteTable& routes, const RouteInd
   return GatewayId{};
 }
 
-// Two copies could reach two gateways if only one of their proxies honoured the gateway name.
-bool can_carry_one_of_two_copies(const Route& route) {
-  return (route.path.offer || route.path.lacks_extension) &&
-         route.path.unanswered_count < Path::kTimeoutsBeforeFailure &&
-         get_standing(route) < Standing::kUnavailable;
-}
-
 }  // namespace
 
-PathRanking rank_paths(const RouteTable& routes, std::size_t path_count) {
-  PathRanking ranking{
-      .active = take_first_routes(routes, sort_routes(routes, get_prospect), path_count),
-      .ranked = sort_routes(routes, get_standing)};
-  ranking.in_use = take_first_routes(routes, ranking.ranked, path_count);
-  ranking.is_silent = std::ranges::none_of(ranking.ranked, [&](std::uint8_t index) {
-    const Path& path = routes[index].path;
-    return path.is_responsive() && (path.is_open || absl::c_linear_search(ranking.active, index));
-  });
-  return ranking;
+Standing get_standing(const Route& route) {
+  const Path& path = route.path;
+  if (path.state == Path::State::kClosed && !route.is_planned) return Standing::kSpare;
+  if (path.is_unavailable) return Standing::kUnavailable;
+  if (path.is_minority()) return path.is_answering() ? Standing::kMinority : Standing::kUnproven;
+  const int doubt_count = path.timeout_count + (path.state == Path::State::kMoved ? 1 : 0);
+  if (path.state < Path::State::kMoved || doubt_count > 1) return Standing::kUnproven;
+  return doubt_count == 0 ? Standing::kWorking : Standing::kDoubtful;
 }
 
-PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ranking) {
-  if (ranking.ranked.empty()) return {};
-  RouteIndexes indexes = ranking.ranked;
-  const Route& first = routes[indexes[0]];
-  const bool is_redundant = ranking.in_use.size() == 2 && !ranking.is_silent &&
-                            can_carry_one_of_two_copies(first) &&
-                            can_carry_one_of_two_copies(routes[indexes[1]]);
-  const std::size_t copy_count = is_redundant ? 2 : 1;
-  const std::optional<GatewayId> gateway_id = select_gateway(routes, indexes, copy_count);
+RouteIndexes rank_routes(const RouteTable& routes) {
+  RouteIndexes indexes(routes.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](std::uint8_t index) {
+    return std::tuple(get_standing(routes[index]), routes[index].path.timeout_count, index);
+  });
+  return indexes;
+}
 
-  // A third route costs a store read and a validation, so it needs evidence against the first two.
-  if (get_standing(first) == Standing::kAnswering) {
-    indexes = take_first_routes(routes, indexes, is_redundant ? 2 : indexes.size());
+PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent, Transport transport) {
+  PeerRoutes selected;
+  RouteIndexes ranked = rank_routes(routes);
+  // Only a keepalive may open a connection, because the budget pays for that.
+  const auto lacks_connection = [&](std::uint8_t index) {
+    return transport == Transport::kTcp && !routes[index].path.has_replied();
+  };
+  ranked.erase(std::remove_if(ranked.begin(), ranked.end(), lacks_connection), ranked.end());
+  if (ranked.empty()) return selected;
+  const Route& first = routes[ranked[0]];
+  // Without offers, each of two copies would be diverted, and would need the other.
+  const auto can_carry_copy = [&](std::size_t rank) {
+    return rank < ranked.size() && routes[ranked[rank]].path.offer &&
+           get_standing(routes[ranked[rank]]) < Standing::kUnavailable;
+  };
+  selected.rtt = first.path.rtt;
+  selected.is_redundant = has_standby && !is_silent && can_carry_copy(0) && can_carry_copy(1);
+  const std::size_t copy_count = selected.is_redundant ? 2 : 1;
+  selected.gateway_id = select_gateway(routes, ranked, routes[ranked[copy_count - 1]].path);
+
+  // A spare route costs a store read and a validation, so it needs evidence against the others.
+  const bool needs_spares = is_silent || get_standing(first) >= Standing::kMinority;
+  for (const std::uint8_t index : ranked) {
+    const Route& route = routes[index];
+    if (get_standing(route) == Standing::kSpare && !needs_spares) break;
+    selected.proxies.push_back(route.entry.proxy_id);
+    const bool may_work = is_silent || selected.proxies.size() <= copy_count ||
+                          (route.path.timeout_count == 0 && !route.path.is_unavailable);
+    selected.silent_count = may_work ? 0 : selected.silent_count + 1;
   }
-  if (ranking.is_silent && ranking.in_use.size() == 2 && indexes.size() > 2) {
-    std::swap(indexes[1], indexes[2]);
-  }
-  ProxyIdList proxies(indexes.size());
-  std::size_t silent_count = 0;
-  for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
-    const Route& route = routes[indexes[rank]];
-    const Path& path = route.path;
-    proxies[rank] = route.entry.proxy_id;
-    const bool may_work = ranking.is_silent
-                              ? !path.is_suspect && !path.has_failed
-                              : path.is_open && path.is_responsive() && !path.is_unavailable;
-    silent_count = rank < copy_count || may_work ? 0 : silent_count + 1;
-  }
-  return {.proxies = std::move(proxies),
-          .rtt = first.path.rtt,
-          .is_redundant = is_redundant,
-          .silent_count = silent_count,
-          .gateway_id = gateway_id};
+  return selected;
 }
 
 bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id) {
@@ -154,7 +92,7 @@ bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, Gatew
     const Path& path = route.path;
     if (route.entry.proxy_id != proxy_id) {
       has_better_route |=
-          !path.is_failing() && !path.is_unavailable && path.offers_gateway(gateway_id);
+          route.is_planned && path.timeout_count == 0 && !path.is_unavailable && path.offers_gateway(gateway_id);
     } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
       return true;
     }

@@ -1,4 +1,4 @@
-// Which paths a flow keeps open, and which carry its messages. These functions only read evidence.
+// Which routes carry a flow's messages, and which gateway they name. These functions only read.
 #pragma once
 
 #include "client/route_table.h"
@@ -6,27 +6,25 @@
 
 namespace sigedge::client {
 
-// Indexes of a RouteTable, best first.
+// Indexes of a RouteTable.
 using RouteIndexes = absl::InlinedVector<std::uint8_t, 16>;
 
-struct PathRanking {
-  // The paths that the flow should have. It retries only these.
-  RouteIndexes active;
-  // All paths, by how likely they are to carry a message now. An active path replaces a working
-  // one here only once it answers (I9).
-  RouteIndexes ranked;
-  // The first ranked paths. They carry the messages and the periodic keepalives.
-  RouteIndexes in_use;
-  // Every active or open path has timed out. The likely cause is congestion or the phone's own
-  // network, so this is no evidence against any of them.
-  bool is_silent = false;
+// In order of preference.
+enum class Standing : std::uint8_t {
+  kWorking,
+  kDoubtful,  // It worked until one timeout or a change of address.
+  kMinority,  // It answers, but its proxy reaches fewer than half of the zones.
+  kUnproven,
+  kUnavailable,
+  kSpare,
 };
 
-// `path_count` is 2 with a standby, and otherwise 1.
-PathRanking rank_paths(const RouteTable& routes, std::size_t path_count);
+Standing get_standing(const Route& route);
+// Returns the best route first.
+RouteIndexes rank_routes(const RouteTable& routes);
 
 // Leaves `cluster_time` unset.
-PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ranking);
+PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent, Transport transport);
 
 // Returns false if the offers show that no first copy on `selected` can reach `gateway_id`.
 bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id);

@@ -11,13 +11,16 @@ namespace sigedge::client {
 
 // One proxy as one flow sees it.
 struct Route {
+  // Returns whether the proxy has moved.
+  bool set_address(const SocketAddress& address);
+
   RouteEntry entry;
-  SocketAddress alternate_address;  // In the other IP version. Its port is 0 if there is none.
-  bool is_listed = true;            // In the latest route list.
-  bool is_epoch_confirmed = false;  // By the proxy itself, so no route list overrides it.
+  // The port of each is 0 if there is none.
+  SocketAddress alternate_address;  // In the other IP version.
+  SocketAddress observed_address;   // From which the proxy has answered instead of entry.address.
+  bool is_planned = false;          // The phone keeps it open.
   bool is_clock_behind = false;     // In its latest reply, compared with the flow's clock.
-  // 1 + the index of the configured address that reaches this proxy instead of entry.address, or 0.
-  std::uint16_t configured_address_number = 0;
+  Epoch listed_epoch;  // A list that repeats it is older than what the proxy itself has said since.
   Path path;
 
   // The state of entry.epoch.
@@ -28,9 +31,8 @@ struct Route {
   std::uint64_t latest_echo = 0;
 };
 
-// The routes of one flow: those of the latest route list in its order, then unlisted ones, which
-// stay until listed routes have replaced them (I9). Pointers are valid until the next insertion or
-// removal.
+// The routes of one flow: those of the latest route list in its order, then a few earlier ones.
+// Pointers are valid until the next insertion or removal.
 class RouteTable {
  public:
   auto begin() { return routes_.begin(); }
@@ -44,18 +46,19 @@ class RouteTable {
   Route* find_route(ProxyId proxy_id);
   Route* find_route(const Epoch& epoch);
 
-  // Reorders the table by `routes`, and returns whether the listed proxies have changed. A route
-  // whose epoch is new has min_echo 0, and the caller must open that epoch.
-  bool apply_route_list(const RouteList& routes);
+  // Reorders the table by `routes`. A route whose epoch is new has min_echo 0, and the caller must
+  // open that epoch.
+  void apply_route_list(const RouteList& routes);
   void apply_alternate_routes(const RouteList& routes);
   Route& add_unlisted_route(const RouteEntry& entry);
-  // Removes the unlisted routes that are not open.
+  // Removes the unlisted routes of which the phone has nothing to report.
   void remove_unused_routes();
 
  private:
   void limit_unlisted_routes();
 
   std::vector<Route> routes_;
+  std::uint8_t listed_count_ = 0;
 };
 
 }  // namespace sigedge::client

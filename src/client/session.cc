@@ -17,7 +17,6 @@ namespace {
 constexpr Duration kMinSuspendTime = 5s;
 // An application may resend a message when it fails. Without a delay, its events would never end.
 constexpr Duration kUnsentMessageDelay = 100ms;
-constexpr Duration kReconnectDelay = 2s;
 
 auto get_reported_fields(const ClientStatus& status) {
   return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
@@ -87,7 +86,6 @@ void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView
   ByteWriter(stream.input).write_bytes(data);
   const std::size_t consumed_size = consume_framed_datagrams(stream.input, [&](ByteView datagram) {
     stream.has_received = true;
-    stream.unanswered_datagram = Bytes();
     receive_datagram(datagram, {Transport::kTcp, get_ip_version(stream.destination)});
   });
   stream.input = copy_bytes(ByteView(stream.input).subspan(consumed_size));
@@ -101,20 +99,8 @@ void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::st
   const auto stream = streams_.extract(stream_id);
   if (stream.empty()) return;
   driver_events_.emplace_back(CloseStream{stream_id});
-  if (get_status().transport != Transport::kTcp) return;
-  if (const DatagramStream& closed = stream.mapped(); closed.has_received) {
-    // Its proxy cannot reach the phone any more. After a longer outage, the next round is soon
-    // enough (P2).
-    stream_lost_at_ = now;
-    client_->handle_stream_loss(now);
-  } else if (now - closed.opened_at > kStreamStallTimeout / 2) {
-    if (now < stream_lost_at_ + keepalive_interval_ / 2)
-      send_datagram(closed.destination, Transport::kTcp, closed.unanswered_datagram);
-  } else if (now < stream_lost_at_ + timing::compute_idle_timeout(keepalive_interval_)) {
-    // A proxy that refuses may be restarting, and cannot prompt the phone without a connection. It
-    // would prompt a phone on UDP for this long.
-    reconnections_.push_back(
-        {now + kReconnectDelay, closed.destination, closed.unanswered_datagram});
+  if (get_status().transport == Transport::kTcp && stream.mapped().has_received) {
+    client_->handle_stream_loss(now, stream.mapped().destination);
   }
 }
 
@@ -137,7 +123,6 @@ void Session::handle_timeout(MonotonicTime now) {
   const bool has_new_prefix = std::exchange(new_prefix_deadline_, kNoDeadline) <= now;
   if (was_suspended || has_new_prefix) client_->handle_network_change(now);
   client_->handle_timeout(now);
-  start_due_reconnections();
   for (; !unsent_messages_.empty() && unsent_messages_.front().first <= now;
        unsent_messages_.pop_front()) {
     application_events_.emplace_back(unsent_messages_.front().second);
@@ -166,7 +151,6 @@ MonotonicTime Session::get_next_deadline() const {
                 request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
                 registration_renewer_.get_next_deadline(), new_prefix_deadline_});
   if (!unsent_messages_.empty()) deadline = std::min(deadline, unsent_messages_.front().first);
-  if (!reconnections_.empty()) deadline = std::min(deadline, reconnections_.front().deadline);
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -261,7 +245,6 @@ void Session::send_datagram(const SocketAddress& destination, Transport transpor
   const StreamId stream_id = find_or_open_stream(destination, flow_id);
   DatagramStream& stream = streams_.at(stream_id);
   stream.last_sent_at = now_;
-  if (!stream.has_received) stream.unanswered_datagram = copy_bytes(datagram);
   FramedDatagramBuffer buffer;
   driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(frame_datagram(datagram, buffer))});
 }
@@ -326,10 +309,8 @@ StreamId Session::find_or_open_stream(const SocketAddress& destination, const Fl
   for (const auto& [stream_id, stream] : streams_) {
     if (stream.destination == destination && stream.flow_id == flow_id) return stream_id;
   }
-  std::erase_if(reconnections_,
-                [&](const Reconnection& entry) { return entry.destination == destination; });
   const StreamId stream_id = ++last_stream_id_;
-  streams_.emplace(stream_id, DatagramStream{destination, flow_id, now_});
+  streams_.emplace(stream_id, DatagramStream{destination, flow_id});
   const Preamble preamble{.purpose = ConnectionPurpose::kDatagramStream, .flow_id = flow_id};
   driver_events_.emplace_back(
       OpenStream{stream_id, destination, kSafeSegmentSize, kStreamStallTimeout});
@@ -343,17 +324,6 @@ void Session::close_streams_unused_since(MonotonicTime time) {
     driver_events_.emplace_back(CloseStream{entry.first});
     return true;
   });
-}
-
-// A connected phone learns of a proxy's return from its other route.
-void Session::start_due_reconnections() {
-  while (!reconnections_.empty() && reconnections_.front().deadline <= now_) {
-    const Reconnection reconnection = std::move(reconnections_.front());
-    reconnections_.pop_front();
-    if (get_status().connectivity != Connectivity::kConnected) {
-      send_datagram(reconnection.destination, Transport::kTcp, reconnection.datagram);
-    }
-  }
 }
 
 void Session::cancel_handshake(MonotonicTime now) {
@@ -411,9 +381,6 @@ void Session::finish_handshake(const HandshakeResult& result) {
   }
   if (request.stops_at_verdict() && result.error().was_admitted) {
     return client_->handle_admission(now_);
-  }
-  if (request.reason == HandshakeReason::kProxyScan) {
-    return client_->handle_handshake_failure(now_, result.error().retry_after);
   }
   const HandshakeFailure failure = add_proxy_address(result.error(), request.proxy_address);
   ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);

@@ -107,19 +107,11 @@ class Session final : private ClientOutput {
   struct DatagramStream {
     SocketAddress destination;
     FlowId flow_id;
-    MonotonicTime opened_at;
     MonotonicTime last_sent_at;
     bool has_received = false;
-    Bytes unanswered_datagram;  // The latest one sent, until has_received.
     Bytes input;                // The start of the next datagram.
   };
 
-  // Repeats a DatagramStream's connection attempt.
-  struct Reconnection {
-    MonotonicTime deadline;
-    SocketAddress destination;
-    Bytes datagram;
-  };
 
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
@@ -136,7 +128,6 @@ class Session final : private ClientOutput {
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void close_streams_unused_since(MonotonicTime time);
-  void start_due_reconnections();
   void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
   void apply_handshake_output();
@@ -174,8 +165,6 @@ class Session final : private ClientOutput {
   std::optional<RunningHandshake> handshake_;
   std::map<StreamId, DatagramStream> streams_;
   // For some time after it, a connection attempt that fails is repeated.
-  MonotonicTime stream_lost_at_ = MonotonicTime::min();
-  std::deque<Reconnection> reconnections_;           // By deadline.
   MonotonicTime new_prefix_deadline_ = kNoDeadline;  // When to act on a new NAT64 prefix.
   Duration keepalive_interval_{};
   MonotonicTime expiry_report_deadline_ = kNoDeadline;

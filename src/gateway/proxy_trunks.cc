@@ -67,6 +67,11 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
   // deliver a late heartbeat. Every heartbeat reclaims its entry, so the live trunk wins.
   Proxy& proxy = proxies_[status.proxy_id];
+  if (status.worker_index == 0 && std::exchange(proxy.capacity, status.capacity) != status.capacity) {
+    ++capacity_version_;
+    placement_.reset();
+    recent_placement_.reset();
+  }
   const bool was_live = proxy.is_live();
   proxy.trunks_by_worker.resize(status.worker_count);
   const Trunk* previous_trunk = std::exchange(proxy.trunks_by_worker[status.worker_index], &trunk);
@@ -171,6 +176,7 @@ bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
 
 void ProxyTrunks::send_status(TrunkId trunk_id, const GatewayStatus& status) {
   Trunk& trunk = trunks_.at(trunk_id);
+  if (trunk.capacity_version != capacity_version_) send_capacities(trunk);
   if (trunk.writer.send_message(status)) trunk.last_answered_at = trunk.last_heard_at;
 }
 
@@ -389,10 +395,23 @@ void ProxyTrunks::send_live_proxies(Trunk& trunk) {
   trunk.writer.send_message(report);
 }
 
+void ProxyTrunks::send_capacities(Trunk& trunk) {
+  CapacityReport report;
+  for (const ProxyId proxy_id : list_proxies()) {
+    if (report.capacities.size() == CapacityReport::kMaxProxyCount) {
+      trunk.writer.send_message(std::exchange(report, {}));
+    }
+    report.capacities.emplace_back(proxy_id, proxies_.at(proxy_id).capacity);
+  }
+  if (trunk.writer.send_message(report)) trunk.capacity_version = capacity_version_;
+}
+
 Placement ProxyTrunks::make_placement(bool includes_lost_proxies) const {
   std::vector<Placement::Node> nodes;
   nodes.reserve(proxies_.size());
-  for (const auto& [proxy_id, proxy] : proxies_) nodes.push_back({proxy_id, proxy.zone});
+  for (const auto& [proxy_id, proxy] : proxies_) {
+    nodes.push_back({proxy_id, proxy.zone, proxy.capacity.value_or(RouteCapacity{})});
+  }
   for (const auto& [proxy_id, loss] : losses_) {
     if (includes_lost_proxies && !proxies_.contains(proxy_id))
       nodes.push_back({proxy_id, loss.zone});

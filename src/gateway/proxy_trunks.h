@@ -126,6 +126,7 @@ class ProxyTrunks {
     std::vector<Detour> detours;
     ClusterSummary cluster;  // From the latest ProxyStatus.
     PingMeter pings;
+    std::uint64_t capacity_version = 0;  // Of its latest CapacityReport.
     std::uint64_t revocation_digest = 0;
     std::vector<Demotion> demotions;           // Its proxy's.
     std::vector<Demotion> reported_demotions;  // The majority's.
@@ -137,6 +138,7 @@ class ProxyTrunks {
     [[nodiscard]] bool is_responsive() const;
 
     std::string zone;
+    std::optional<RouteCapacity> capacity;  // As its first worker has reported it.
     std::vector<Trunk*> trunks_by_worker;  // Null for a worker without a trunk.
   };
   struct TrunkLoss {
@@ -155,12 +157,14 @@ class ProxyTrunks {
   const Placement& get_recent_placement();
   void send_live_proxies(Trunk& trunk);
   void report_liveness(ProxyId proxy_id, bool is_live);
+  void send_capacities(Trunk& trunk);
   void compare_revocations(Trunk& trunk) const;
   [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
 
   TrunkOutput& output_;
   PeerRole role_;
   std::map<TrunkId, Trunk> trunks_;
+  std::uint64_t capacity_version_ = 0;  // Counts the changes of any Proxy::capacity.
   absl::flat_hash_map<ProxyId, Proxy> proxies_;  // Each has at least one trunk.
   std::map<ProxyId, TrunkLoss> losses_;  // The latest of each proxy, until its phones have moved.
   // Rebuilt on first use after a change. The second also has the proxies in `losses_`.

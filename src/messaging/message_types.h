@@ -1,20 +1,16 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/identifiers.h"
+#include "protocol/frames.h"
 #include "protocol/message_id.h"
 #include "protocol/message_priority.h"
 #include "protocol/timing.h"
 
 namespace sigedge {
-
-using ProxyIdList = absl::InlinedVector<ProxyId, 4>;
 
 // Returns whether `proxies` contained `proxy_id`.
 inline bool erase_proxy(ProxyIdList& proxies, ProxyId proxy_id) {

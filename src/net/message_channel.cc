@@ -214,6 +214,10 @@ std::string_view MessageChannel::get_alpn() const {
   return state_->phase == State::Phase::kOpen ? state_->session->get_alpn() : std::string_view();
 }
 
+SegmentCounts MessageChannel::read_segment_counts() const {
+  return state_->stream.read_segment_counts();
+}
+
 std::size_t MessageChannel::get_queued_byte_count() const {
   return state_->outgoing.size() + state_->stream.get_queued_byte_count();
 }

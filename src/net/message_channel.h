@@ -11,6 +11,7 @@
 
 #include "net/event_loop.h"
 #include "net/socket.h"
+#include "net/tcp.h"
 #include "net/tls_context.h"
 
 namespace sigedge::net {
@@ -63,6 +64,7 @@ class MessageChannel {
   // Returns the negotiated protocol in and after on_open, and an empty string before.
   [[nodiscard]] std::string_view get_alpn() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
+  [[nodiscard]] SegmentCounts read_segment_counts() const;
 
  private:
   struct State;
@@ -130,6 +132,7 @@ class ChannelClient {
   // As in MessageChannel. Each connection negotiates again.
   [[nodiscard]] std::string_view get_alpn() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
+  [[nodiscard]] SegmentCounts read_segment_counts() const;
 
  private:
   struct State;

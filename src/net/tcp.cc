@@ -306,6 +306,11 @@ std::size_t TcpStream::read_peer_window_size() const {
   return read_tcp_info(state_->socket).tcpi_snd_wnd;
 }
 
+SegmentCounts TcpStream::read_segment_counts() const {
+  const tcp_info info = read_tcp_info(state_->socket);
+  return {info.tcpi_segs_in, info.tcpi_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack};
+}
+
 bool TcpStream::is_retransmitting() const {
   return read_tcp_info(state_->socket).tcpi_retransmits != 0;
 }

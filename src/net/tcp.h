@@ -8,6 +8,13 @@
 
 namespace sigedge::net {
 
+// Of one connection, modulo 2^32.
+struct SegmentCounts {
+  std::uint32_t received_count = 0;
+  std::uint32_t sent_count = 0;
+  std::uint32_t lost_count = 0;  // Retransmitted ones, and those that arrived after a gap.
+};
+
 // Accepts connections. While the process has no free descriptor, they wait in the backlog.
 class TcpListener {
  public:
@@ -99,6 +106,7 @@ class TcpStream {
   // Whether TCP's retransmission timer has expired since the last acknowledgement. A peer that only
   // reads nothing does not cause that.
   [[nodiscard]] bool is_retransmitting() const;
+  [[nodiscard]] SegmentCounts read_segment_counts() const;
   [[nodiscard]] SocketAddress get_local_address() const;
 
  private:

@@ -12,9 +12,13 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
   std::optional<DatagramHeader> header;
   if (datagram.size() < kDatagramOverhead || datagram.size() > kMaxDatagramSize) return header;
   ByteReader reader(datagram.first(kDatagramHeaderSize));
-  const Direction direction{reader.read_u8()};
-  if (direction != Direction::kUplink && direction != Direction::kDownlink) return header;
+  const TrafficClass traffic_class = get_traffic_class(datagram);
+  const auto direction = static_cast<Direction>(reader.read_u8() - 2 * static_cast<int>(traffic_class));
+  if (direction != Direction::kUplink && datagram[0] != static_cast<int>(Direction::kDownlink)) {
+    return header;
+  }
   header.emplace().direction = direction;
+  header->traffic_class = traffic_class;
   std::memcpy(header->flow_id.bytes.data(), reader.read_bytes(FlowId::kSize).data(), FlowId::kSize);
   std::memcpy(header->epoch.bytes.data(), reader.read_bytes(Epoch::kSize).data(), Epoch::kSize);
   header->sequence_number = reader.read_u64();
@@ -40,10 +44,10 @@ std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,
 
 ByteView DatagramSealer::seal_datagram(const AeadKey& key, const FlowId& flow_id,
                                        const Epoch& epoch, ByteView plaintext,
-                                       DatagramBuffer& buffer) {
+                                       DatagramBuffer& buffer, TrafficClass traffic_class) {
   const std::uint64_t sequence_number = next_sequence_number_++;
   ByteWriter writer(buffer);
-  writer.write_u8(static_cast<std::uint8_t>(direction_));
+  writer.write_u8(static_cast<int>(direction_) + 2 * static_cast<int>(traffic_class));
   writer.write_bytes(flow_id.bytes);
   writer.write_bytes(epoch.bytes);
   writer.write_u64(sequence_number);

@@ -10,8 +10,14 @@
 
 namespace sigedge {
 
-// The values are the first byte of a datagram.
+// The values are the first byte of an ordinary datagram.
 enum class Direction : std::uint8_t { kUplink = 0x10, kDownlink = 0x11 };
+
+// Each class has its own queue in a proxy, which serves them in the order ordinary, path check,
+// keepalive, new route. No class therefore gains over an ordinary datagram. Twice the value is added
+// to the first byte of an uplink datagram.
+enum class TrafficClass : std::uint8_t { kOrdinary, kKeepalive, kPathCheck, kNewRoute };
+inline constexpr std::size_t kTrafficClassCount = 4;
 
 inline constexpr std::size_t kDatagramFlowIdOffset = 1;
 
@@ -20,6 +26,7 @@ struct DatagramHeader {
   FlowId flow_id;
   Epoch epoch;
   std::uint64_t sequence_number = 0;
+  TrafficClass traffic_class{};
 };
 
 using DatagramBuffer = ByteArray<kMaxDatagramSize>;
@@ -28,6 +35,11 @@ using PlaintextBuffer = ByteArray<kMaxPlaintextSize>;
 // Returns nothing if the size or the first byte of `datagram` is invalid. The header is not
 // authentic until open_datagram() succeeds.
 std::optional<DatagramHeader> decode_datagram_header(ByteView datagram);
+
+// The result is arbitrary if the first byte of `datagram` is invalid.
+inline TrafficClass get_traffic_class(ByteView datagram) {
+  return static_cast<TrafficClass>(datagram.empty() ? 0 : datagram[0] / 2 % kTrafficClassCount);
+}
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
                            const Epoch& epoch);
@@ -49,7 +61,7 @@ class DatagramSealer {
 
   // Returns the datagram, which is in `buffer`.
   ByteView seal_datagram(const AeadKey& key, const FlowId& flow_id, const Epoch& epoch,
-                         ByteView plaintext, DatagramBuffer& buffer);
+                         ByteView plaintext, DatagramBuffer& buffer, TrafficClass traffic_class = {});
 
   [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
 

@@ -26,7 +26,7 @@ struct FrameBodyWriter {
   }
   void operator()(const KeepaliveFrame& frame) const {
     writer.write_u32(frame.timestamp);
-    writer.write_u32(frame.membership_digest);
+    writer.write_u32(frame.list_digest);
   }
   void operator()(const KeepaliveReplyFrame& frame) const {
     writer.write_u32(frame.timestamp);
@@ -55,11 +55,9 @@ struct FrameBodyWriter {
     write_route_list(writer, frame.routes);
   }
   void operator()(const LossNoticeFrame& /*frame*/) const {}
-  void operator()(const BusyFrame& frame) const { write_milliseconds(writer, frame.duration); }
   void operator()(const PhoneStatusFrame& frame) const {
     writer.write_u32(static_cast<std::uint32_t>(frame.other_proxy));
     write_flag(writer, frame.is_quiet);
-    if (frame.is_urgent) writer.write_bytes(ByteArray<PathResponseFrame::kEncodedSize>{});
   }
   void operator()(const GatewayOfferFrame& frame) const {
     write_flag(writer, frame.is_minority);
@@ -73,6 +71,22 @@ struct FrameBodyWriter {
   }
   void operator()(const RenewFrame& /*frame*/) const {}
   void operator()(const RefusalFrame& frame) const { writer.write_u64(frame.message_number); }
+  void operator()(const ProxyAddressFrame& frame) const {
+    writer.write_bytes(frame.address.ip.bytes);
+    writer.write_u16(frame.address.port);
+  }
+  void write_proxy_ids(const ProxyIdList& proxy_ids) const {
+    for (const ProxyId proxy_id : proxy_ids) writer.write_u64(static_cast<std::uint64_t>(proxy_id));
+  }
+  void operator()(const RouteReportFrame& frame) const {
+    writer.write_u8(frame.open_count);
+    write_proxy_ids(frame.proxy_ids);
+  }
+  void operator()(const RoutePlanFrame& frame) const {
+    writer.write_u8(frame.route_count);
+    write_flag(writer, frame.has_traffic_classes);
+    write_proxy_ids(frame.lost_ids);
+  }
 };
 
 FragmentFrame read_fragment(ByteReader& body) {
@@ -99,6 +113,29 @@ GatewayOfferFrame read_gateway_offer(ByteReader& body) {
   GatewayOfferFrame frame{.is_minority = read_flag(body)};
   for (GatewayId& id : frame.gateway_ids) id = GatewayId{body.read_u32()};
   return frame;
+}
+
+template <typename T>
+T& append_empty_frame(FrameList& frames) {
+  return std::get<T>(frames.emplace_back(std::in_place_type<T>));
+}
+
+void read_proxy_ids(ByteReader& body, ProxyIdList& proxy_ids) {
+  while (body.has_remaining() && proxy_ids.size() < RouteList::kMaxEntryCount) {
+    proxy_ids.push_back(ProxyId{body.read_u64()});
+  }
+}
+
+void read_route_report(ByteReader& body, RouteReportFrame& frame) {
+  frame.open_count = body.read_u8();
+  read_proxy_ids(body, frame.proxy_ids);
+  if (frame.open_count > frame.proxy_ids.size()) body.set_failed();
+}
+
+void read_route_plan(ByteReader& body, RoutePlanFrame& frame) {
+  frame.route_count = body.read_u8();
+  frame.has_traffic_classes = read_flag(body);
+  read_proxy_ids(body, frame.lost_ids);
 }
 
 void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
@@ -154,13 +191,18 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
     case LossNoticeFrame::kType:
       frames.emplace_back(LossNoticeFrame{});
       break;
-    case BusyFrame::kType:
-      frames.emplace_back(BusyFrame{read_milliseconds(body)});
-      break;
     case PhoneStatusFrame::kType:
-      frames.emplace_back(
-          PhoneStatusFrame{ProxyTag{body.read_u32()}, read_flag(body),
-                           body.read_remaining().size() == PathResponseFrame::kEncodedSize});
+      frames.emplace_back(PhoneStatusFrame{ProxyTag{body.read_u32()}, read_flag(body)});
+      body.read_remaining();
+      break;
+    case ProxyAddressFrame::kType:
+      frames.emplace_back(ProxyAddressFrame{{{body.read_array<16>()}, body.read_u16()}});
+      break;
+    case RouteReportFrame::kType:
+      read_route_report(body, append_empty_frame<RouteReportFrame>(frames));
+      break;
+    case RoutePlanFrame::kType:
+      read_route_plan(body, append_empty_frame<RoutePlanFrame>(frames));
       break;
     case GatewayOfferFrame::kType:
       frames.emplace_back(read_gateway_offer(body));
@@ -219,8 +261,8 @@ FrameList read_frames(ByteReader& reader) {
   for (std::size_t frame_count = 1; reader.has_remaining(); ++frame_count) {
     const std::uint8_t type = reader.read_u8();
     ByteReader body(reader.read_bytes(reader.read_u16()));
-    if (frame_count <= kMaxExtendedFrameCount) append_frame(type, body, frames);
-    if (frame_count > kMaxExtendedFrameCount || !body.is_complete()) reader.set_failed();
+    if (frame_count <= kMaxFrameCount) append_frame(type, body, frames);
+    if (frame_count > kMaxFrameCount || !body.is_complete()) reader.set_failed();
   }
   return frames;
 }

@@ -33,7 +33,7 @@ enum class CoreNodeId : std::uint32_t {};
 // Both directions; relayed between phone and gateway.
 struct AckFrame {
   static constexpr std::uint8_t kType = 0x02;
-  // Of the frame after it that encodes `core_node`. A client of release 0.3.0 or older skips it.
+  // Of the frame after it that encodes `core_node`.
   static constexpr std::uint8_t kCoreNodeType = 0x16;
 
   MessageId message_id;
@@ -44,10 +44,9 @@ struct AckFrame {
 // Uplink.
 struct KeepaliveFrame {
   static constexpr std::uint8_t kType = 0x03;
-  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 8;
 
   std::uint32_t timestamp = 0;          // Opaque to the proxy.
-  std::uint32_t membership_digest = 0;  // Of the phone's route list; 0 requests no route list.
+  std::uint32_t list_digest = 0;  // Of the phone's route list; 0 requests no route list.
 };
 
 // Downlink.
@@ -89,7 +88,6 @@ struct PathChallengeFrame {
 // Uplink.
 struct PathResponseFrame {
   static constexpr std::uint8_t kType = 0x09;
-  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 8;
 
   std::uint64_t token = 0;
 };
@@ -99,14 +97,15 @@ struct CloseFrame {
   static constexpr std::uint8_t kType = 0x0a;
 };
 
-// Downlink: `proxy_id` has probably failed or restarted, so the phone checks its route.
+// Downlink. With echo 0, it is a prompt from `proxy_id`. In a keepalive reply to a phone that sends no
+// RouteReportFrame, it says that `proxy_id` is lost.
 struct RouteAlertFrame {
   static constexpr std::uint8_t kType = 0x0b;
 
   ProxyId proxy_id{};
 };
 
-// Downlink. It also shows that the proxy answers MtuProbeFrame.
+// Downlink, and uplink to request it.
 struct KeepalivePolicyFrame {
   static constexpr std::uint8_t kType = 0x0c;
 
@@ -132,17 +131,7 @@ struct LossNoticeFrame {
   static constexpr std::uint8_t kType = 0x0f;
 };
 
-// Downlink: the proxy is overloaded, and may not answer routine keepalives for `duration`.
-struct BusyFrame {
-  static constexpr std::uint8_t kType = 0x10;
-
-  Duration duration{};  // Sent in milliseconds.
-};
-
-// The next three frames are the path extension. A proxy of release 0.2.0 or older skips them. A
-// receiver ignores bytes after their known fields.
-
-// The upper half of a ProxyId. With it, every keepalive is smaller than an acknowledgement.
+// The upper half of a ProxyId.
 enum class ProxyTag : std::uint32_t {};
 constexpr ProxyTag to_proxy_tag(ProxyId proxy_id) {
   return static_cast<ProxyTag>(static_cast<std::uint64_t>(proxy_id) >> 32);
@@ -152,16 +141,13 @@ constexpr ProxyId to_min_proxy_id(ProxyTag tag) {
   return ProxyId{static_cast<std::uint64_t>(tag) << 32};
 }
 
-// Uplink, beside every KeepaliveFrame. It requests a GatewayOfferFrame beside the reply.
+// Uplink, beside every KeepaliveFrame. A receiver ignores bytes after the known fields of this frame
+// and the next two.
 struct PhoneStatusFrame {
   static constexpr std::uint8_t kType = 0x11;
-  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 5;
 
-  ProxyTag other_proxy{};  // Of the phone's other route; 0 if it has none.
+  ProxyTag other_proxy{};  // The other route of a phone that sends no RouteReportFrame, or 0.
   bool is_quiet = false;   // The proxy omits a reply that would have only the reply and the offer.
-  // Pads the frame by the size of a PathResponseFrame. A proxy selects a queue by the datagram's
-  // size, and drops path responses last.
-  bool is_urgent = false;
 };
 
 // Identifies a gateway process. Never 0.
@@ -201,27 +187,54 @@ struct RefusalFrame {
   std::uint64_t message_number = 0;
 };
 
+using ProxyIdList = absl::InlinedVector<ProxyId, 4>;
+
+// Uplink, beside a KeepaliveFrame: requests a RoutePlanFrame.
+struct RouteReportFrame {
+  static constexpr std::uint8_t kType = 0x17;
+
+  std::uint8_t open_count = 0;
+  // The proxies of the phone's open routes, and then those that it cannot reach. At most
+  // RouteList::kMaxEntryCount.
+  ProxyIdList proxy_ids;
+};
+
+// Downlink: which routes to keep open. It refers to the RoutesFrame beside it, or else to the list
+// that the keepalive's digest names.
+struct RoutePlanFrame {
+  static constexpr std::uint8_t kType = 0x18;
+
+  std::uint8_t route_count = 0;      // Of the list's first entries.
+  bool has_traffic_classes = false;  // Every proxy accepts datagrams of any TrafficClass.
+  ProxyIdList lost_ids;              // Of the reported and planned proxies, those that no gateway reaches.
+};
+
+// Downlink, beside a ResyncFrame: the proxy's address in the IP version of the phone's datagram.
+struct ProxyAddressFrame {
+  static constexpr std::uint8_t kType = 0x19;
+
+  SocketAddress address;
+};
+
 using Frame =
     std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
                  UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame,
                  RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame, AlternateRoutesFrame,
-                 LossNoticeFrame, BusyFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame,
-                 RenewFrame, RefusalFrame>;
+                 LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame,
+                 RenewFrame, RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);
 // Returns whether the reply to `uplink_probe` is no larger than the probe's own datagram.
 bool is_full_size(const MtuProbeFrame& uplink_probe);
 
-inline constexpr std::size_t kMaxFrameCount = 4;
-// The limit of a datagram for a phone that has sent a PhoneStatusFrame.
-inline constexpr std::size_t kMaxExtendedFrameCount = 8;
-using FrameList = absl::InlinedVector<Frame, kMaxFrameCount>;
+inline constexpr std::size_t kMaxFrameCount = 8;
+using FrameList = absl::InlinedVector<Frame, 4>;
 
 void write_frame(ByteWriter& writer, const Frame& frame);
 
 // Reads to the end of `reader`, and fails it on a malformed frame or on more than
-// kMaxExtendedFrameCount. Skips frames of unknown types. The result refers to the reader's input.
+// kMaxFrameCount. Skips frames of unknown types. The result refers to the reader's input.
 FrameList read_frames(ByteReader& reader);
 
 // Returns the first frame of type T, or nullptr.

@@ -61,7 +61,7 @@ std::optional<FlowRequest> decode_flow_request(ByteView bytes);
 
 struct KeepalivePolicy {
   Duration interval = 30s;  // Sent in milliseconds.
-  bool has_standby = true;
+  bool has_standby = true;  // The phone opens two routes before it has a plan, instead of one.
 };
 
 // The record is on disk on 2 of 3 replicas (P1).

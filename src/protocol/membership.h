@@ -18,6 +18,11 @@ struct ProxyMember {
   Epoch epoch;
   bool is_draining = false;  // A draining proxy is in no new route list.
 
+  // Returns one of the other IP version if it has none of that one. Requires an address.
+  [[nodiscard]] const SocketAddress& select_address(bool is_ipv4) const {
+    return addresses.front().ip.is_ipv4() == is_ipv4 ? addresses.front() : addresses.back();
+  }
+
   friend bool operator==(const ProxyMember&, const ProxyMember&) = default;
 };
 

@@ -3,7 +3,7 @@
 namespace sigedge {
 
 void write_route_list(ByteWriter& writer, const RouteList& routes) {
-  writer.write_u32(routes.membership_digest);
+  writer.write_u32(routes.digest);
   writer.write_u8(routes.entries.size());
   for (const RouteEntry& entry : routes.entries) {
     writer.write_u64(static_cast<std::uint64_t>(entry.proxy_id));
@@ -14,7 +14,7 @@ void write_route_list(ByteWriter& writer, const RouteList& routes) {
 }
 
 RouteList read_route_list(ByteReader& reader) {
-  RouteList routes{.membership_digest = reader.read_u32()};
+  RouteList routes{.digest = reader.read_u32()};
   const std::size_t entry_count = reader.read_u8();
   if (entry_count > RouteList::kMaxEntryCount) reader.set_failed();
   for (std::size_t index = 0; index < entry_count && reader.is_valid(); ++index) {

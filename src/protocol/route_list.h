@@ -20,7 +20,7 @@ struct RouteEntry {
 struct RouteList {
   static constexpr std::size_t kMaxEntryCount = 8;
 
-  std::uint32_t membership_digest = 0;  // Of the membership that produced `entries`; never 0.
+  std::uint32_t digest = 0;  // Opaque to the phone, and never 0. Equal digests mean equal entries.
   std::vector<RouteEntry> entries;
 
   friend bool operator==(const RouteList&, const RouteList&) = default;

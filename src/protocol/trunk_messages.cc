@@ -30,6 +30,7 @@ enum class ExtensionType : std::uint8_t {
   kFirstTransmission = 0x0d,
   kReturnRequest = 0x0e,
   kZoneCount = 0x0f,
+  kCapacity = 0x18,
   kCertificateTag = 0x20,
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
@@ -42,6 +43,19 @@ void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
 
 MonotonicTime decode_monotonic_time(ByteReader& reader) {
   return MonotonicTime(reader.read_time().time_since_epoch());
+}
+
+// A weight of 0 stands for no value.
+void write_capacity(ByteWriter& writer, const std::optional<RouteCapacity>& value) {
+  const RouteCapacity capacity = value.value_or(RouteCapacity{.weight = 0});
+  writer.write_u16(capacity.weight);
+  writer.write_u8(capacity.share);
+  writer.write_u8(capacity.admission);
+}
+
+std::optional<RouteCapacity> read_capacity(ByteReader& reader) {
+  const RouteCapacity capacity{reader.read_u16(), reader.read_u8(), reader.read_u8()};
+  return capacity.weight != 0 ? std::optional(capacity) : std::nullopt;
 }
 
 struct TrunkBodyWriter {
@@ -121,6 +135,12 @@ struct TrunkBodyWriter {
     writer.write_u64(time.process_id);
     writer.write_time(time.cluster_time);
   }
+  void operator()(const CapacityReport& report) const {
+    for (const auto& [proxy_id, capacity] : report.capacities) {
+      writer.write_u64(static_cast<std::uint64_t>(proxy_id));
+      write_capacity(writer, capacity);
+    }
+  }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
     for (const ProxyId proxy_id : report.proxy_ids) {
@@ -155,6 +175,10 @@ struct TrunkExtensionWriter {
     writer.write_u32(0);
     write_header(ExtensionType::kZoneCount, 2);
     writer.write_u16(status.cluster.zone_count);
+    if (status.capacity) {
+      write_header(ExtensionType::kCapacity, 4);
+      write_capacity(writer, status.capacity);
+    }
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
     write_header(ExtensionType::kRevocationDigest, 8);
     writer.write_u64(status.revocation_digest);
@@ -228,6 +252,8 @@ struct TrunkExtensionReader {
                         status.cluster.zone_count};
     } else if (type == ExtensionType::kZoneCount) {
       status.cluster.zone_count = value.read_u16();
+    } else if (type == ExtensionType::kCapacity) {
+      status.capacity = read_capacity(value);
     } else if (type == ExtensionType::kBusy) {
       status.is_busy = true;
     } else if (type == ExtensionType::kRevocationDigest) {
@@ -309,6 +335,14 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       ProxyReport report{read_flag(reader)};
       while (reader.has_remaining() && report.proxy_ids.size() < ProxyReport::kMaxProxyCount) {
         report.proxy_ids.push_back(ProxyId{reader.read_u64()});
+      }
+      return report;
+    }
+    case CapacityReport::kType: {
+      CapacityReport report;
+      while (reader.has_remaining()) {
+        const ProxyId proxy_id{reader.read_u64()};
+        report.capacities.emplace_back(proxy_id, read_capacity(reader));
       }
       return report;
     }

@@ -15,6 +15,7 @@
 #include "protocol/admission.h"
 #include "protocol/frames.h"
 #include "protocol/identifiers.h"
+#include "protocol/route_capacity.h"
 #include "protocol/timing.h"
 
 namespace sigedge {
@@ -55,6 +56,7 @@ struct ProxyStatus {
   ClusterSummary cluster;
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
   std::uint64_t revocation_digest = 0;  // Revocations::digest.
+  std::optional<RouteCapacity> capacity;
 };
 
 struct GatewayWorkerId {
@@ -159,6 +161,14 @@ struct ProxyReport {
   std::vector<ProxyId> proxy_ids;
 };
 
+// Gateway to proxy: what each proxy with a trunk has published, if that has changed.
+struct CapacityReport {
+  static constexpr std::uint8_t kType = 0x1f;
+  static constexpr std::size_t kMaxProxyCount = 100;
+
+  std::vector<std::pair<ProxyId, std::optional<RouteCapacity>>> capacities;
+};
+
 // Proxy to gateway: an uplink fragment of which another gateway may get the other copy.
 // A message's last fragment counts only once two proxies have diverted it (I13).
 struct DivertedFrame {
@@ -259,7 +269,7 @@ struct UnknownTrunkMessage {
 };
 
 using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
-                                  PresenceReport, ProxyReport, DivertedFrame, DetourReport,
+                                  PresenceReport, ProxyReport, CapacityReport, DivertedFrame, DetourReport,
                                   DetouredFrame, DelayProbe, Ping, AdmissionLevel, DemotionReport,
                                   ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;

@@ -34,9 +34,13 @@ void read_flow_table(const ConfigValue& table, ProxyConfig& config) {
   issuer.flow_lifetime =
       table["lifetime_s"].read_duration(1s, kMaxFlowLifetime, issuer.flow_lifetime);
   keepalive.interval = table["keepalive_interval_s"].read_duration(100ms, 1h, keepalive.interval);
-  keepalive.has_standby = table["standby_keepalive"].read_boolean(keepalive.has_standby);
 
   WorkerOptions& worker = config.worker;
+  const bool has_standby = table["standby_keepalive"].read_boolean(true);
+  const std::size_t max_route_count = has_standby ? kRouteCount : 1;
+  worker.route_count =
+      table["routes_per_phone"].read_integer<std::size_t>(1, max_route_count, max_route_count);
+  keepalive.has_standby = worker.route_count > 1;
   worker.keepalive = keepalive;
   worker.min_keepalive_interval = table["min_keepalive_interval_s"].read_duration(
       10ms, keepalive.interval, WorkerOptions{.keepalive = keepalive}.min_keepalive_interval);
@@ -95,6 +99,8 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
     config.worker.service = make_service_id(config.service_name);
     config.worker.worker_count = root["workers"].read_integer<std::size_t>(
         1, kMaxWorkerCount, service::compute_default_worker_count(config.node.cpu_share));
+
+    config.worker.weight = root["weight"].read_integer<std::uint16_t>(1, 10'000, config.worker.weight);
 
     config.handshake = read_handshake_options(root["handshake"]);
     if (!root["handshake"]["threads"].is_present()) {

@@ -18,9 +18,6 @@ namespace sigedge::proxy {
 using Seconds32 = std::chrono::duration<std::uint32_t>;
 using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
 
-// Counts the events of which a worker notifies phones, modulo 2^16.
-using CauseNumber = std::uint16_t;
-
 struct TrafficKeys {
   AeadKey uplink;
   AeadKey downlink;
@@ -44,20 +41,6 @@ struct Flow {
 
   [[nodiscard]] ClusterTime get_creation_time() const { return ClusterTime(expires_at) - lifetime; }
 
-  [[nodiscard]] bool knows_cause(CauseNumber cause) const {
-    return static_cast<std::int16_t>(confirmed_cause - cause) >= 0;
-  }
-
-  // Call it after `window` has accepted `sequence_number`. A delayed status does not replace a
-  // newer one.
-  void record_status(std::uint32_t sequence_number, const PhoneStatusFrame& status) {
-    const std::uint16_t current_status_age = window.get_highest() - status_number;
-    if (reports_routes && current_status_age < window.get_highest() - sequence_number) return;
-    reports_routes = true;
-    other_proxy = status.other_proxy;
-    status_number = sequence_number;
-  }
-
   FlowId id;
   [[no_unique_address]] DenseReplayWindow window;
   CoarseClusterTime expires_at;
@@ -72,20 +55,13 @@ struct Flow {
   CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
-  ProxyTag other_proxy{};           // From the latest PhoneStatusFrame.
-  CauseNumber confirmed_cause = 0;  // The phone needs no notice of this or any earlier one.
-  std::uint16_t notified_at = 0;    // In the unit of NoticeScan.
-
   std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
   std::uint16_t revocation_number = 0;  // Of the view that `is_revoked` and `key_state` reflect.
-  std::uint16_t status_number = 0;      // The low bits of the sequence number of `other_proxy`.
   bool has_path : 1 = false;
   bool is_revoked : 1 = false;
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
   bool is_validating : 1 = false;     // PathValidator has an entry for it.
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
-  std::uint8_t notice_count : 3 = 0;  // Since the latest cause.
-  bool reports_routes : 1 = false;    // It has sent a PhoneStatusFrame.
   bool was_displaced : 1 = false;     // Another flow's datagram has taken the endpoint from it.
   KeyState key_state : 2 = KeyState::kCurrent;
   KeyId key_id = 0;  // Of the cluster key that sealed its record.
@@ -93,6 +69,6 @@ struct Flow {
   std::uint8_t identity_size = 0;
   std::array<char, 7> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 216, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 200, "a cluster has three flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

@@ -7,7 +7,7 @@
 
 #include "protocol/flow_record.h"
 #include "protocol/handshake_messages.h"
-#include "protocol/placement.h"
+#include "protocol/route_planner.h"
 #include "proxy/keyed_rate_limiter.h"
 
 namespace sigedge::proxy {

@@ -95,11 +95,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
 void GatewayTrunks::set_route_planner(const std::shared_ptr<const RoutePlanner>& planner) {
   if (planner == planner_) return;
   planner_ = planner;
-  std::vector<Placement::Node> nodes;
-  for (const auto& [proxy_id, member] : planner->get_members()) {
-    nodes.push_back({proxy_id, member.zone});
-  }
-  selector_.set_placement(Placement(nodes));
+  selector_.set_placement(planner->get_placement());
 }
 
 bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) {

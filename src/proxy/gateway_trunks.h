@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/drop_reason.h"
+#include "protocol/route_planner.h"
 #include "protocol/trunk_writer.h"
 #include "proxy/diversion_policy.h"
 #include "proxy/gateway_selector.h"
@@ -72,6 +73,10 @@ class GatewayTrunks {
     return selector_.find_gateway_trunk(endpoint, gateway_id);
   }
 
+  // Returns whether make_offer() is that of a minority, and is faster.
+  [[nodiscard]] bool is_minority(const EndpointId& endpoint) const {
+    return count_live_trunks() < expected_count_ && make_offer(endpoint).is_minority;
+  }
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
   // A trunk is live once it has a status.
   [[nodiscard]] std::size_t count_live_trunks() const { return selector_.get_trunk_count(); }

@@ -8,7 +8,6 @@ namespace {
 
 constexpr std::size_t kSlotsExaminedPerCall = 8192;
 constexpr int kSlotsWrittenPerCall = 1024;
-constexpr int kPassCount = 5;
 
 }  // namespace
 
@@ -43,17 +42,6 @@ void HintTable::update_hint(Flow& flow) {
 RestoredHint* HintTable::find_restored_hint(const EndpointId& endpoint) {
   const auto entry = restored_indexes_.find(endpoint);
   return entry == restored_indexes_.end() ? nullptr : &*restored_[entry->second];
-}
-
-RestoredHint* HintTable::visit_next_hint(MonotonicTime now) {
-  if (now < get_next_visit_time()) return nullptr;
-  while (visited_count_ < restored_.size()) {
-    if (std::optional<RestoredHint>& hint = restored_[visited_count_++]) return &*hint;
-  }
-  visited_count_ = 0;
-  const Duration pause = 1s * (1 << pass_count_++);
-  pass_starts_at_ = pass_count_ < kPassCount ? now + pause : kNoDeadline;
-  return nullptr;
 }
 
 void HintTable::discard_restored_hint(EndpointId endpoint) {

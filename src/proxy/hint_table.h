@@ -11,6 +11,7 @@
 namespace sigedge::proxy {
 
 struct RestoredHint : AddressHint {
+  MonotonicTime awaited_until;  // A gateway has found no other route to the phone.
   MonotonicTime next_prompt_at;
 };
 
@@ -26,11 +27,6 @@ class HintTable {
 
   // The pointers are valid until a hint is discarded or updated.
   [[nodiscard]] RestoredHint* find_restored_hint(const EndpointId& endpoint);
-  // Returns the restored hints in five passes, 1, 2, 4 and 8 s apart. Returns null between them.
-  RestoredHint* visit_next_hint(MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_next_visit_time() const {
-    return restored_.empty() ? kNoDeadline : pass_starts_at_;
-  }
 
   void discard_restored_hint(EndpointId endpoint);
   // Gives `lifetime` to those without an expiry, and discards expired ones. Each call examines a
@@ -49,9 +45,6 @@ class HintTable {
   std::vector<HintIndex> free_indexes_;
   std::vector<std::optional<RestoredHint>> restored_;  // By HintIndex.
   absl::flat_hash_map<EndpointId, HintIndex> restored_indexes_;
-  std::size_t visited_count_ = 0;  // In the current pass.
-  int pass_count_ = 0;
-  MonotonicTime pass_starts_at_;
   std::size_t expiry_index_ = 0;
 };
 

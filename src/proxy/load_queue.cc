@@ -3,16 +3,12 @@
 #include <utility>
 
 #include "protocol/datagram.h"
-#include "protocol/frames.h"
 #include "protocol/limits.h"
-#include "proxy/input_queue.h"
 #include "proxy/source_key.h"
 
 namespace sigedge::proxy {
 namespace {
 
-// The frames are still encrypted, but only a datagram with a fragment is larger than this.
-constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + FragmentFrame::kEncodedOverhead;
 constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
 // The approximate memory of a held datagram besides its bytes.
 constexpr std::size_t kHeldDatagramOverhead = 160;
@@ -30,7 +26,7 @@ bool is_repeated_keepalive(const HeldDatagram& held, const HeldDatagram& datagra
   const auto get_epoch = [](ByteView bytes) {
     return decode_datagram_header(bytes).value_or(DatagramHeader{}).epoch;
   };
-  return is_keepalive_size(datagram.bytes.size()) && held.source == datagram.source &&
+  return get_traffic_class(datagram.bytes) != TrafficClass::kOrdinary && held.source == datagram.source &&
          get_epoch(held.bytes) == get_epoch(datagram.bytes);
 }
 
@@ -43,7 +39,7 @@ LoadQueue::LoadQueue(std::size_t max_held_bytes)
       keepalive_queue_(kReadQueueLimits) {}
 
 std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, IdentityTag identity_tag,
-                                                   HeldDatagram datagram, bool is_new_flow) {
+                                                   HeldDatagram datagram) {
   const auto [entry, is_new] = loads_.try_emplace(flow_id);
   Load& load = entry->second;
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
@@ -62,18 +58,18 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, Identi
   }
 
   if (load.datagrams.empty()) ++load_counts_[identity_tag];
-  queue_read(flow_id, load, share, is_new_flow || size > kMaxControlDatagramSize);
+  const TrafficClass traffic_class = get_traffic_class(datagram.bytes);
+  queue_read(flow_id, load, share, traffic_class == TrafficClass::kOrdinary || traffic_class == TrafficClass::kPathCheck);
   load.datagrams.push_back(std::move(datagram));
   return std::nullopt;
 }
 
-void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame,
-                           bool has_priority) {
+void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame) {
   const auto entry = loads_.find(flow_id);
   if (entry != loads_.end() && entry->second.frames.size() == kMaxHeldDatagramsPerFlow) return;
   if (!held_bytes_.try_acquire(hash_flow_id(flow_id), frame.size() + kHeldDatagramOverhead)) return;
   Load& load = loads_[flow_id];
-  queue_read(flow_id, load, hash_flow_id(flow_id), has_priority);
+  queue_read(flow_id, load, hash_flow_id(flow_id), /*has_priority=*/true);
   load.frames.push_back({endpoint, copy_bytes(frame)});
 }
 

@@ -35,7 +35,7 @@ struct HeldInputs {
 };
 
 // Holds the datagrams of flows whose records are being read. It allows one read per flow and a
-// bounded number at a time, and serves flows with a message, and new ones, before the others.
+// bounded number at a time, and serves flows with an ordinary datagram or a path check first.
 // Memory and reads are shared by source address. That can be forged, so only one waiting flow of
 // an identity counts against its source, and the others against the identity.
 class LoadQueue {
@@ -45,11 +45,9 @@ class LoadQueue {
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
                                                         IdentityTag identity_tag,
-                                                        HeldDatagram datagram,
-                                                        bool is_new_flow = false);
+                                                        HeldDatagram datagram);
   // An empty `frame` only requests the read. Drops a frame in excess of the limits.
-  void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame,
-                  bool has_priority);
+  void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
   // read. A flow without priority also needs fewer than `max_routine_count`, with the deferred
   // ones.

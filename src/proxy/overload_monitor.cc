@@ -16,7 +16,7 @@ constexpr Duration kLevelHoldTime = 500ms;
 
 }  // namespace
 
-void OverloadMonitor::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) {
+void OverloadMonitor::set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog) {
   Queue& state = get_queue(queue);
   const MonotonicTime started_at = std::min(state.backlog_started_at, now);
   state.max_delay = std::max(state.max_delay, now - started_at);
@@ -31,7 +31,7 @@ void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
   if (has_excess_loads_) level = kKeepalives;
   for (Queue& queue : queues_) {
     // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
-    const bool has_messages = &queue == &get_queue(InputQueue::kMessages);
+    const bool has_messages = &queue == &get_queue(TrafficClass::kOrdinary);
     const Duration delay = std::max(queue.max_delay, now - std::min(queue.backlog_started_at, now));
     if (delay >= kTargetDelay) level = std::max(level, kNotices);
     if (delay >= kOverloadDelay)
@@ -54,7 +54,7 @@ bool OverloadMonitor::has_backlog() const {
 }
 
 bool OverloadMonitor::admits_new_routes() const {
-  const Queue& new_routes = queues_[static_cast<std::size_t>(InputQueue::kNewRoutes)];
+  const Queue& new_routes = queues_[static_cast<std::size_t>(TrafficClass::kNewRoute)];
   return !has_excess_loads_ && std::ranges::all_of(queues_, [&](const Queue& queue) {
     return &queue == &new_routes || queue.backlog_started_at == kNoDeadline;
   });

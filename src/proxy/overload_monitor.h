@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "proxy/input_queue.h"
+#include "protocol/datagram.h"
 
 namespace sigedge::proxy {
 
@@ -14,8 +14,8 @@ enum class ShedLevel : std::uint8_t { kNothing, kNotices, kHandshakes, kKeepaliv
 // delay of a queue is taken to be the time since it was last empty, which is an upper bound.
 class OverloadMonitor {
  public:
-  void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
-  void record_drop(InputQueue queue) { get_queue(queue).has_dropped = true; }
+  void set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog);
+  void record_drop(TrafficClass queue) { get_queue(queue).has_dropped = true; }
   // Judges the time since the previous call. `load_count` flows are waiting to be loaded.
   void update_level(MonotonicTime now, std::size_t load_count);
 
@@ -32,9 +32,9 @@ class OverloadMonitor {
     bool has_dropped = false;
   };
 
-  Queue& get_queue(InputQueue queue) { return queues_[static_cast<std::size_t>(queue)]; }
+  Queue& get_queue(TrafficClass queue) { return queues_[static_cast<std::size_t>(queue)]; }
 
-  std::array<Queue, kInputQueueCount> queues_;
+  std::array<Queue, kTrafficClassCount> queues_;
   bool has_excess_loads_ = false;
   ShedLevel level_ = ShedLevel::kNothing;
   MonotonicTime level_expires_at_;

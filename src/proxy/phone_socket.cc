@@ -25,21 +25,19 @@ constexpr std::size_t kMinBufferBytesPerDatagram = 768;
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
-// The program is select_input_queue(size) * worker_count + select_worker(shard, worker_count).
+
+// The program is get_traffic_class(datagram) * worker_count + select_worker(shard, worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
-  std::vector<sock_filter> instructions = {BPF_STMT(BPF_LDX | BPF_IMM, 0),
-                                           BPF_STMT(BPF_LD | BPF_LEN, 0)};
-  for (const auto& [size, queue] : kControlDatagramSizes) {
-    const std::uint32_t first_index = static_cast<std::uint32_t>(queue) * worker_count;
-    instructions.push_back(
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(size), 0, 1));
-    instructions.push_back(BPF_STMT(BPF_LDX | BPF_IMM, first_index));
-  }
-  instructions.insert(
-      instructions.end(),
-      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
-       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-       BPF_STMT(BPF_RET | BPF_A, 0)});
+  std::vector<sock_filter> instructions = {
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, 2),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, kTrafficClassCount),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, worker_count),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+      BPF_STMT(BPF_RET | BPF_A, 0)};
   const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
   if (setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
                  sizeof(program)) != 0) {
@@ -56,7 +54,7 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
                                                        net::SocketOptions options) {
   options.reuse_port = true;
   std::vector<WorkerSockets> workers(worker_count);
-  for (std::size_t queue_index = 0; queue_index < kInputQueueCount; ++queue_index) {
+  for (std::size_t queue_index = 0; queue_index < kTrafficClassCount; ++queue_index) {
     for (WorkerSockets& sockets : workers) {
       Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
       if (!socket) return socket.error();
@@ -65,7 +63,7 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
       const int mtu_mode = IP_PMTUDISC_OMIT;
       setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode,
                  sizeof(mtu_mode));
-      // The program would steer merged datagrams by their total size.
+      // The program would steer merged datagrams by the header of the first.
       const int merges_datagrams = 0;
       setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
       sockets.push_back(*std::move(socket));
@@ -78,7 +76,7 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
   return workers;
 }
 
-PhoneSocket::Input::Input(net::EventLoop& loop, PhoneSocket& owner, InputQueue input_queue)
+PhoneSocket::Input::Input(net::EventLoop& loop, PhoneSocket& owner, TrafficClass input_queue)
     : queue(input_queue),
       socket(owner.sockets_[static_cast<std::size_t>(queue)]),
       watcher(loop, socket.get_descriptor(), {.readable = true},
@@ -93,8 +91,8 @@ PhoneSocket::PhoneSocket(net::EventLoop& loop, WorkerSockets sockets,
       receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
       sender_(sockets_.front()),
       flush_task_(loop, [this] { sender_.flush(); }) {
-  while (inputs_.size() < kInputQueueCount) {
-    inputs_.emplace_back(loop, *this, static_cast<InputQueue>(inputs_.size()));
+  while (inputs_.size() < kTrafficClassCount) {
+    inputs_.emplace_back(loop, *this, static_cast<TrafficClass>(inputs_.size()));
   }
 }
 
@@ -104,19 +102,19 @@ void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
   flush_task_.schedule();
 }
 
-std::uint64_t PhoneSocket::read_drop_count(InputQueue queue) const {
+std::uint64_t PhoneSocket::read_drop_count(TrafficClass queue) const {
   const Input& input = inputs_[static_cast<std::size_t>(queue)];
   return input.socket.read_kernel_drop_count() + input.discarded_count;
 }
 
 void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
-  const bool has_messages = input.queue == InputQueue::kMessages;
+  const bool has_messages = input.queue == TrafficClass::kOrdinary;
   const bool is_stale = input.delay_limiter.should_discard(now);
   std::size_t max_count = has_messages ? kMaxMessagesPerIteration : kReceiveBatchSize;
   if (is_stale) {
     max_count = kMaxDiscardsPerIteration;
-  } else if (input.queue == InputQueue::kNewRoutes && !callbacks_.admits_new_routes() &&
+  } else if (input.queue == TrafficClass::kNewRoute && !callbacks_.admits_new_routes() &&
              ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) {
     // A backlog that is left on purpose must not delay the loads.
     return callbacks_.on_read(now, input.queue, /*has_backlog=*/false);
@@ -136,7 +134,7 @@ void PhoneSocket::read_input(Input& input) {
 
   // At a low rate, polling would cost more wake-ups than it saves.
   const Duration elapsed = now - std::exchange(input.read_at, now);
-  const bool should_poll = input.queue == InputQueue::kKeepalives && !has_backlog &&
+  const bool should_poll = input.queue == TrafficClass::kKeepalive && !has_backlog &&
                            elapsed < kMaxKeepaliveDelay * count / 2;
   input.watcher.set_interest({.readable = !should_poll});
   if (should_poll) {

@@ -6,18 +6,18 @@
 
 #include "net/event_loop.h"
 #include "net/udp.h"
-#include "proxy/input_queue.h"
+#include "protocol/datagram.h"
 #include "proxy/local_addresses.h"
 #include "proxy/phone_path.h"
 #include "proxy/queue_delay_limiter.h"
 
 namespace sigedge::proxy {
 
-// By InputQueue.
+// By TrafficClass.
 using WorkerSockets = std::vector<net::UdpSocket>;
 
 // Binds each worker's sockets to `address`. The kernel gives a datagram to the worker that owns its
-// flow ID, whatever its source address (I5), and there to the socket of select_input_queue().
+// flow ID, whatever its source address (I5), and there to the socket of its TrafficClass.
 Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& address,
                                                        std::size_t worker_count,
                                                        net::SocketOptions options);
@@ -30,7 +30,7 @@ struct PhoneSocketCallbacks {
   std::function<void(std::span<const ByteView> datagrams)> on_batch;
   DatagramHandler on_datagram;
   // Follows each read. With `has_backlog`, more datagrams are probably waiting.
-  std::function<void(MonotonicTime now, InputQueue queue, bool has_backlog)> on_read;
+  std::function<void(MonotonicTime now, TrafficClass queue, bool has_backlog)> on_read;
   // While it returns false, the kernel drops most new routes, at no cost to the worker.
   std::function<bool()> admits_new_routes;
 };
@@ -45,14 +45,14 @@ class PhoneSocket {
   void send_datagram(const PhonePath& path, ByteView datagram);
 
   [[nodiscard]] LocalAddresses& get_local_addresses() { return local_addresses_; }
-  [[nodiscard]] std::uint64_t read_drop_count(InputQueue queue) const;
+  [[nodiscard]] std::uint64_t read_drop_count(TrafficClass queue) const;
   [[nodiscard]] std::uint64_t get_send_drop_count() const { return sender_.get_drop_count(); }
 
  private:
   struct Input {
-    Input(net::EventLoop& loop, PhoneSocket& owner, InputQueue input_queue);
+    Input(net::EventLoop& loop, PhoneSocket& owner, TrafficClass input_queue);
 
-    InputQueue queue;
+    TrafficClass queue;
     const net::UdpSocket& socket;
     net::DescriptorWatcher watcher;
     net::Timer timer;

@@ -16,14 +16,14 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
                            ProxySockets sockets,
                            const std::shared_ptr<const net::TlsContext>& phone_tls_context,
                            const ClusterView& view)
-    : epoch_(epoch), diagnostics_(node) {
+    : epoch_(epoch), capacity_(config.worker, node.get_metrics()), diagnostics_(node) {
   // Creating a thread can throw, which must not destroy the runtime of a running one.
   for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
-    WorkerContext context{config, node, epoch, diagnostics_, hint_thread_.get_loop()};
+    WorkerContext context{config, node, epoch, capacity_, diagnostics_, hint_thread_.get_loop()};
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
@@ -120,7 +120,7 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
                                    });
   };
   callbacks.is_worker_overloaded = [this] {
-    return std::ranges::any_of(workers_, [](const WorkerThread& worker) {
+    return !capacity_.admit_handshake() || std::ranges::any_of(workers_, [](const WorkerThread& worker) {
       return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
     });
   };

@@ -15,7 +15,7 @@ struct ProxySockets {
 };
 
 // A proxy's worker threads, its handshake thread and the writer of its hints. They share no mutable
-// state except the epoch, and receive everything else as posted tasks. Call every method on the
+// state except the epoch and the capacity, and receive everything else as posted tasks. Call every method on the
 // main thread.
 class ProxyThreads {
  public:
@@ -47,6 +47,7 @@ class ProxyThreads {
   [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
 
   ProcessEpoch& epoch_;
+  CapacityMonitor capacity_;
   control::PhoneDiagnostics diagnostics_;
   net::LoopThread hint_thread_{"hint-writer"};
   std::deque<WorkerThread> workers_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/time.h"
-#include "proxy/input_queue.h"
+#include "protocol/datagram.h"
 
 namespace sigedge::proxy {
 
@@ -20,7 +20,7 @@ class QueueDelayLimiter {
   static constexpr Duration kMaxBurstDelay = 1500ms;
   static constexpr Duration kMaxStandingDelay = 100ms;
 
-  explicit QueueDelayLimiter(InputQueue queue) : queue_(queue) {}
+  explicit QueueDelayLimiter(TrafficClass queue) : queue_(queue) {}
 
   [[nodiscard]] bool should_discard(MonotonicTime now) const { return now >= discard_at_; }
 
@@ -31,7 +31,7 @@ class QueueDelayLimiter {
       standing_until_ = now + kMaxBurstDelay;
       resume_at_ = std::min(resume_at_, now + kMaxBurstDelay);
       read_count_ = 0;
-    } else if (queue_ != InputQueue::kMessages) {
+    } else if (queue_ != TrafficClass::kOrdinary) {
       read_count_ += datagram_count;
     }
     // The delay is within the limit if as many datagrams as remain have been read within it.
@@ -43,11 +43,11 @@ class QueueDelayLimiter {
     if (queue_length == 0) return;
     const Duration message_delay = now < standing_until_ ? kMaxStandingDelay : kMaxBurstDelay;
     discard_at_ = std::min(
-        discard_at_, now + (queue_ == InputQueue::kMessages ? message_delay : kMaxControlDelay));
+        discard_at_, now + (queue_ == TrafficClass::kOrdinary ? message_delay : kMaxControlDelay));
   }
 
  private:
-  InputQueue queue_;
+  TrafficClass queue_;
   MonotonicTime discard_at_ = kNoDeadline;
   MonotonicTime resume_at_ = kNoDeadline;
   MonotonicTime standing_until_;

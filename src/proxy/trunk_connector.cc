@@ -38,6 +38,28 @@ std::size_t TrunkConnector::get_queued_byte_count(TrunkId trunk_id) const {
   return trunk == open_trunks_.end() ? 0 : trunk->second->get_queued_byte_count();
 }
 
+LoadSample TrunkConnector::sample_segments() {
+  LoadSample sample;
+  std::map<std::string_view, std::uint64_t> lost_counts;
+  for (auto& [gateway, connection] : connections_) {
+    if (!open_trunks_.contains(connection.trunk_id)) continue;
+    const net::SegmentCounts counts = connection.channel->read_segment_counts();
+    const net::SegmentCounts previous = std::exchange(connection.sampled_counts, counts);
+    const std::uint32_t received_count = counts.received_count - previous.received_count;
+    if (received_count == 0 || counts.received_count == 0) continue;
+    sample.packet_count += received_count;
+    sample.segment_count += received_count + (counts.sent_count - previous.sent_count);
+    lost_counts[gateway.second] += counts.lost_count - previous.lost_count;
+  }
+  std::uint64_t max_lost_count = 0;
+  for (const auto& [name, lost_count] : lost_counts) {
+    sample.lost_segment_count += lost_count;
+    max_lost_count = std::max(max_lost_count, lost_count);
+  }
+  if (lost_counts.size() > 1) sample.lost_segment_count -= max_lost_count;
+  return sample;
+}
+
 void TrunkConnector::close_trunk(TrunkId trunk_id) {
   if (const auto trunk = open_trunks_.extract(trunk_id)) {
     service::log_warning("resetting trunk", {{"trunk_id", trunk_id}});
@@ -53,6 +75,7 @@ void TrunkConnector::connect_gateway(const SocketAddress& address,
   net::ChannelCallbacks callbacks;
   callbacks.on_open = [this, &connection, address](const net::CertificateInfo& /*peer*/) {
     connection.trunk_id = ++last_trunk_id_;
+    connection.sampled_counts = {};
     open_trunks_[connection.trunk_id] = connection.channel.get();
     service::log_info("trunk opened", {{"gateway", address}, {"trunk_id", connection.trunk_id}});
     callbacks_.on_open(connection.trunk_id);

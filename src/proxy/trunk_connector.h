@@ -7,6 +7,7 @@
 #include "net/message_channel.h"
 #include "protocol/trunk_messages.h"
 #include "proxy/trunk_addresses.h"
+#include "proxy/capacity_controller.h"
 
 namespace sigedge::proxy {
 
@@ -31,6 +32,9 @@ class TrunkConnector {
 
   bool send_message(TrunkId trunk_id, ByteView message);
   [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const;
+  // Returns the segments since the previous call. The losses omit the gateway that has the most, if
+  // there are several, and any that is silent, so that they describe this proxy's own link.
+  LoadSample sample_segments();
   // Does not invoke on_close.
   void close_trunk(TrunkId trunk_id);
 
@@ -38,6 +42,7 @@ class TrunkConnector {
   struct Connection {
     std::unique_ptr<net::ChannelClient> channel;
     TrunkId trunk_id = 0;
+    net::SegmentCounts sampled_counts;
   };
 
   void connect_gateway(const SocketAddress& address, const std::string& gateway_name);

@@ -41,8 +41,8 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       load_queue_(options_.max_pending_datagram_bytes),
       path_validator_(random),
       trunks_(output, std::bind_front(&Worker::complete_fragment, this)),
-      peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
-      notices_(flows_, std::bind_front(&Worker::needs_notice, this)),
+      peers_(proxy_id_),
+      notices_(flows_),
       hints_(output),
       load_allowance_(kLoadBatchSize),
       latest_datagram_at_(now) {
@@ -113,7 +113,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
               adopt_epoch(output_.acquire_epoch());
             }
             trunks_.update_status(now, trunk_id, status);
-            peers_.handle_heartbeat(now, trunk_id, make_gateway_id(status.worker.process_id));
+            peers_.handle_heartbeat(now, trunk_id);
           },
           [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
           [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
@@ -124,8 +124,13 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
           },
           [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
           [&](const ProxyReport& report) {
-            peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
-          },
+            peers_.handle_report(now, trunk_id, report);
+},
+[&](const CapacityReport& report) {
+  for (const auto& [proxy_id, capacity] : report.capacities) {
+    if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
+  }
+},
           [](const UnknownTrunkMessage& /*unknown*/) {},
           [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
@@ -135,7 +140,7 @@ void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
   trunks_.remove_trunk(trunk_id);
 }
 
-void Worker::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) {
+void Worker::set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog) {
   overload_.set_backlog(now, queue, has_backlog);
 }
 
@@ -152,7 +157,7 @@ void Worker::handle_tick(MonotonicTime now) {
   finish_liveness_checks();
   hints_.expire_restored_hints(cluster_time_, options_.idle_timeout);
   update_peers();
-  send_notices(now);
+  send_notices();
   if (is_draining_ && notices_.is_first_pass_complete()) {
     drained_at_ =
         std::min(drained_at_, flows_.get_flow_count() == 0 ? now : now + kDrainGracePeriod);
@@ -162,20 +167,21 @@ void Worker::handle_tick(MonotonicTime now) {
 void Worker::set_view(WorkerView view) {
   if (view.revocations != view_.revocations || view.key_ring != view_.key_ring)
     ++revocation_number_;
-  if (view_.key_ring && view.key_ring != view_.key_ring) notices_.add_cause();
   // Among few proxies, all that a drain notice has listed may be draining too.
-  if (is_draining_ &&
-      view_.route_planner->get_membership_digest({}) !=
-          view.route_planner->get_membership_digest({}) &&
-      std::min(view_.route_planner->get_proxy_count(), view.route_planner->get_proxy_count()) <=
-          kRouteCount) {
-    is_draining_ = false;
-    start_drain(now_);
+  const bool has_lost_alternative =
+      is_draining_ && view.route_planner->get_proxy_count() < kRouteCount &&
+      view_.route_planner->get_members() != view.route_planner->get_members();
+  if (has_lost_alternative || (view_.key_ring && view.key_ring != view_.key_ring)) {
+    notices_.start_scan();
   }
   trunks_.set_expected_count(view.expected_trunk_count);
   peers_.set_membership(view.route_planner);
   view_ = std::move(view);
   update_peers();
+}
+
+void Worker::set_capacity(const RouteCapacity& capacity) {
+  if (!is_draining_) capacity_ = capacity;
 }
 
 // Epoch and floors change in this one step (I4). Resident flows keep their windows, because a phone
@@ -186,14 +192,14 @@ void Worker::adopt_epoch(const Epoch& epoch) {
   ++epoch_number_;
   replay_floors_ = {};
   identity_limits_.release_all_floors();
-  notices_.add_cause();
 }
 
 void Worker::start_drain(MonotonicTime now) {
   if (std::exchange(is_draining_, true)) return;
-  drain_cause_ = notices_.add_cause();
-  // Without spare capacity for notices, keepalive replies have told every phone by then.
-  drained_at_ = now + options_.idle_timeout;
+  capacity_.share = capacity_.admission = 0;
+  notices_.start_scan();
+  // By then, each phone has had a round, in which its plan has dropped this proxy.
+  drained_at_ = now + options_.keepalive.interval + timing::kMaxTakeoverDelay;
 }
 
 WorkerStatistics Worker::get_statistics() const {
@@ -201,7 +207,7 @@ WorkerStatistics Worker::get_statistics() const {
   statistics.flow_count = flows_.get_flow_count();
   statistics.replay_floor_count = replay_floors_.get_floor_count();
   statistics.trunk_count = trunks_.count_live_trunks();
-  statistics.lost_proxy_count = peers_.get_unlisted_count();
+  statistics.lost_proxy_count = peers_.count_lost_members();
   statistics.restored_hint_count = hints_.get_restored_count();
   for (const auto& [key_id, flow_count] : flow_counts_by_key_) {
     if (view_.key_ring->get_key_state(key_id) == KeyState::kSuperseded) {
@@ -236,7 +242,6 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   flow.revocation_number = revocation_number_ - 1;
   flow.window = DenseReplayWindow(replay_floors_.get_floor(flow.id, flow.expires_at));
   flow.datagram_limiter = RateLimiter(now_);
-  flow.confirmed_cause = notices_.get_latest_cause();
   std::optional<DropReason> reason = check_validity(flow);
   if (!reason && !identity_limits_.try_add_flow(flow, replay_floors_.get_floor_count())) {
     reason = DropReason::kIdentityShare;
@@ -330,12 +335,17 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
   }
 }
 
+bool Worker::is_link_congested() const {
+  return peers_.is_link_unreliable() ||
+ (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_);
+}
+
 // Returns whether a flow that seems idle may be one whose keepalives do not arrive.
 bool Worker::may_lose_keepalives() const {
   constexpr int kMaxMissingKeepaliveCount = 1000;
   const double missing_count = (now_ - latest_datagram_at_) / (1.0 * options_.keepalive.interval) *
                                static_cast<double>(flows_.get_flow_count());
-  return overload_.get_level() >= ShedLevel::kKeepalives || peers_.is_link_unreliable() ||
+  return overload_.get_level() >= ShedLevel::kKeepalives || is_link_congested() ||
          missing_count > kMaxMissingKeepaliveCount;
 }
 
@@ -374,16 +384,8 @@ void Worker::evict_idle_flows() {
 void Worker::update_peers() {
   trunks_.set_link_unreliable(peers_.is_link_unreliable());
   peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
-  // After an interval, every phone has noticed a failure by itself.
-  std::erase_if(failures_, [&](const auto& entry) {
-    return now_ - entry.second.detected_at >= options_.keepalive.interval + timing::kSendTimeout;
-  });
-  const PeerMonitor::Changes changes = peers_.update_peers(now_, flows_.get_flow_count() != 0);
-  if (changes.has_joining_proxy) join_cause_ = notices_.add_cause();
-  for (const Placement::Node& proxy : changes.alerted_proxies) {
-    latest_failure_at_ = now_;
-    failures_[proxy.proxy_id] = {proxy, notices_.add_cause(), now_};
-  }
+  peers_.set_capacity(proxy_id_, capacity_);
+  peers_.update_peers(now_);
   trunks_.set_route_planner(peers_.get_route_planner());
 }
 
@@ -395,9 +397,9 @@ ProxyStatus Worker::make_status() const {
           .zone = options_.zone,
           .cluster = ClusterSummary{.proxy_count = static_cast<std::uint32_t>(
                                         view_.route_planner->get_registered_count(proxy_id_)),
-                                    .active_route_count = static_cast<std::uint8_t>(
-                                        options_.keepalive.has_standby ? 2 : 1),
+                                    .active_route_count = static_cast<std::uint8_t>(options_.route_count),
                                     .keepalive_interval = options_.keepalive.interval},
+          .capacity = capacity_,
           .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
           .revocation_digest = view_.revocations->digest};
 }

@@ -49,9 +49,9 @@ class Worker {
 
   // Optional. Report after each read of `queue` whether it still has datagrams, and before each
   // tick that it has dropped some.
-  void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
-  void record_drop(InputQueue queue) { overload_.record_drop(queue); }
-  // Returns whether InputQueue::kNewRoutes should be read as often as the others.
+  void set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog);
+  void record_drop(TrafficClass queue) { overload_.record_drop(queue); }
+  // Returns whether TrafficClass::kNewRoute should be read as often as the others.
   [[nodiscard]] bool admits_new_routes() const { return overload_.admits_new_routes(); }
 
   // Call every kTickInterval.
@@ -60,12 +60,9 @@ class Worker {
   // reads of the sockets while has_deferred_loads().
   void finish_deferred_loads(MonotonicTime now);
   [[nodiscard]] bool has_deferred_loads() const { return load_queue_.has_deferred_records(); }
-  // Optional. Each call, like each tick, sends the unprompted datagrams of at most 2 ms. A tick may
-  // advance the deadline.
-  void send_notices(MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_notice_deadline() const;
 
   void set_view(WorkerView view);
+  void set_capacity(const RouteCapacity& capacity);
   // Switches to an epoch that another worker acquired. This worker must never have used it.
   void adopt_epoch(const Epoch& epoch);
   // Directs every phone to other proxies, and keeps relaying meanwhile.
@@ -74,27 +71,18 @@ class Worker {
 
   [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
   [[nodiscard]] const FlowTable& get_flow_table() const { return flows_; }
-  // That of the view, without the proxies that are lost.
+  // That of the view, with what the gateways have reported.
   [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
     return peers_.get_route_planner();
   }
   [[nodiscard]] WorkerStatistics get_statistics() const;
 
  private:
-  // Of another proxy.
-  struct Failure {
-    Placement::Node proxy;
-    CauseNumber cause = 0;
-    MonotonicTime detected_at;
-  };
   struct LivenessCheck {
     MonotonicTime started_at;
     MonotonicTime deadline;  // Of the latest challenge.
     FlowId candidate_id;     // Gets its endpoint unless the endpoint's flow answers.
   };
-  // Leaves room for two more frames.
-  static constexpr std::size_t kMaxAlertCount = kMaxFrameCount - 2;
-  using FailedProxies = absl::InlinedVector<ProxyId, kMaxAlertCount>;
 
   // worker_data_path.cc: what happens to one datagram or frame.
   void load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram);
@@ -104,9 +92,8 @@ class Worker {
   void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
                      std::uint32_t sequence_number);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
-  void answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
-                        std::uint32_t sequence_number, FrameList& reply);
-  void add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const;
+  void answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
+ bool is_new_path, FrameList& reply);
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);
   // Applies the rate limits to a datagram, and refuses a new request that exceeds them.
@@ -135,6 +122,7 @@ class Worker {
   void close_flow(Flow& flow);
   void forget_path(Flow& flow, std::string_view cause);
   void evict_flow(Flow& flow, std::string_view cause);
+  [[nodiscard]] bool is_link_congested() const;
   [[nodiscard]] bool may_lose_keepalives() const;
   void evict_idle_flows();
   void update_peers();
@@ -145,13 +133,12 @@ class Worker {
   void start_liveness_check(const Flow& candidate);
   void finish_liveness_checks();
 
-  // worker_notices.cc: unprompted datagrams.
-  bool needs_notice(Flow& flow) const;
-  [[nodiscard]] bool needs_invitation(const Flow& flow) const;
-  void send_notice(const Flow& flow);
-  [[nodiscard]] FailedProxies find_failed_routes(const Flow& flow, bool includes_confirmed) const;
+  // worker_routes.cc: plans, and unprompted datagrams.
+  void add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path, FrameList& reply);
+  void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
-  bool use_restored_hint(const EndpointId& endpoint, ByteView frame, bool has_priority = true);
+  void use_restored_hint(const EndpointId& endpoint, ByteView frame);
+  void send_resync(const Flow& flow, const PhonePath& path, std::uint64_t echo);
   void send_prompt(const Flow& flow, const PhonePath& path);
 
   const WorkerOptions options_;
@@ -180,9 +167,7 @@ class Worker {
   GatewayTrunks trunks_;
   OverloadMonitor overload_;
   PeerMonitor peers_;
-  std::map<ProxyId, Failure> failures_;
-  MonotonicTime latest_failure_at_;
-  CauseNumber join_cause_ = 0;
+  RouteCapacity capacity_{.weight = options_.weight};
   NoticeScan notices_;
   HintTable hints_;
   WorkerStatistics statistics_;
@@ -192,7 +177,6 @@ class Worker {
   MonotonicTime latest_datagram_at_;  // Of those accepted on UDP.
   MonotonicTime idle_eviction_resumes_at_;
   bool is_draining_ = false;
-  CauseNumber drain_cause_ = 0;
   MonotonicTime drained_at_ = kNoDeadline;
 };
 

@@ -8,10 +8,6 @@ namespace {
 
 constexpr std::size_t kTypicalBatchSize = 64;
 constexpr int kKeepalivesPerIdleTimeout = 3;
-// A reply to every fragment would add to an overload, so only this share gets a busy notice. It is
-// prime, because a phone's sequence numbers alternate between routes and between fragments.
-constexpr std::uint32_t kFragmentsPerBusyNotice = 17;
-constexpr Duration kFragmentBusyDuration = 2s;
 
 RelayedFrame make_relayed_frame(const Flow& flow, const Frame& frame, PlaintextBuffer& buffer) {
   ByteWriter encoded(buffer);
@@ -77,12 +73,9 @@ std::optional<DropReason> Worker::check_loadability(const FlowId& flow_id) const
 void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
   if (const auto reason = check_loadability(flow_id)) return count_drop(*reason);
   if (flows_.is_full()) return count_drop(DropReason::kOverload);
-  // Its phone has no other route yet.
-  const bool is_new_flow = get_creation_slot(flow_id, cluster_time_) >=
-                           to_creation_slot(cluster_time_ - timing::kHandshakeStepTimeout);
   const IdentityTag identity_tag = *decode_identity_tag(*view_.key_ring, flow_id, cluster_time_);
   if (const auto reason = load_queue_.hold_datagram(
-          flow_id, identity_tag, {now_, source, copy_bytes(datagram)}, is_new_flow)) {
+          flow_id, identity_tag, {now_, source, copy_bytes(datagram)})) {
     return count_drop(*reason);
   }
   start_reads();
@@ -91,10 +84,6 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
 void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                               ByteView datagram, Duration load_time) {
   if (!can_contact_phone(flow)) return count_drop(*check_validity(flow));
-  // A phone without the extension ignores RENEW, and even a resync restarts its silence timeout.
-  if (flow.key_state == KeyState::kRemoved && !flow.reports_routes) {
-    return count_drop(DropReason::kRevoked);
-  }
 
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext =
@@ -107,7 +96,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
   if (header.epoch != epoch_) {
-    send_frames(flow, source, header.sequence_number, {ResyncFrame{proxy_id_}});
+    send_resync(flow, source, header.sequence_number);
     return count_drop(DropReason::kStaleEpoch);
   }
 
@@ -127,7 +116,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (!admit_frames(flow, frames)) return;
   if (source.transport == Transport::kUdp) {
     latest_datagram_at_ = now_;
-  } else if (peers_.is_link_unreliable() && flow.has_path &&
+  } else if (is_link_congested() && flow.has_path &&
              flow.path.transport == Transport::kUdp) {
     // The phone takes congestion for blocked UDP, and on TCP it would send twice the packets.
     return count_drop(DropReason::kOverload);
@@ -173,6 +162,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
 
   const bool had_path = flow.has_path;
+  const bool was_validated = flow.is_validated_path(source);
   const auto* response = find_frame<PathResponseFrame>(frames);
   PathValidator::Challenges challenges;
   if (is_newest && !flow.is_validated_path(source) &&
@@ -189,15 +179,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
   if (!flow.is_endpoint_flow && flow.has_path && !had_path) start_liveness_check(flow);
 
-  if (keepalive != nullptr) answer_keepalive(flow, source, frames, sequence_number, reply);
-  // The scan skips a flow without a path, and only a reported route gets alerts in later replies.
-  if (flow.has_path && !had_path && !flow.reports_routes) {
-    for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/true)) {
-      if (peers_.is_lost(proxy_id) && reply.size() < kMaxFrameCount) {
-        reply.emplace_back(RouteAlertFrame{proxy_id});
-      }
-    }
-  }
+  if (keepalive != nullptr) answer_keepalive(flow, source, frames, !was_validated, reply);
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
 
   // A flow that has missed a keepalive loses the endpoint to any flow that still sends them.
@@ -213,8 +195,6 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
 }
 
 void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token) {
-  // Only the challenge in a notice has so small a token.
-  if (std::in_range<CauseNumber>(token) && !flow.knows_cause(token)) flow.confirmed_cause = token;
   const bool was_validated = flow.is_validated_path(source);
   for (const Bytes& frame : path_validator_.handle_response(flow, source, token)) {
     send_encoded_frame(flow, frame);
@@ -224,59 +204,26 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
   hints_.update_hint(flow);
 }
 
-void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
-                              std::uint32_t sequence_number, FrameList& reply) {
+void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
+                              bool is_new_path, FrameList& reply) {
   ++statistics_.keepalive_count;
-  const auto* status = find_frame<PhoneStatusFrame>(frames);
-  if (status != nullptr) {
-    flow.record_status(sequence_number, *status);
-  } else if (now_ >= latest_failure_at_ + timing::kMaxTakeoverDelay && !is_draining_) {
-    // This phone checks all of its routes in each round. That is slower than a prompt alert.
-    flow.confirmed_cause = notices_.get_latest_cause();
-  }
-  notices_.check_confirmation(now_, flow);
   if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
   }
-  if (flow.is_validated_path(source)) add_route_updates(flow, frames, reply);
+  if (flow.is_validated_path(source)) add_route_updates(flow, frames, is_new_path, reply);
   const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
-  if (status != nullptr && flow.key_state == KeyState::kSuperseded &&
-      overload_.get_level() == ShedLevel::kNothing &&
+  if (flow.key_state == KeyState::kSuperseded && overload_.get_level() == ShedLevel::kNothing &&
       renewal_limiter_.try_acquire(
           now_, {options_.renewals_per_s, std::max(options_.renewals_per_s, worker_count)},
           worker_count)) {
     reply.emplace_back(RenewFrame{});
   }
-  if (status != nullptr && status->is_quiet && reply.empty()) return;
+  const auto* status = find_frame<PhoneStatusFrame>(frames);
+  if (status != nullptr && status->is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
 
   reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
                                          cluster_time_, is_checked_path(flow, source)});
-  if (status == nullptr) return;
   reply.emplace_back(trunks_.make_offer(flow.endpoint));
-  // Any other phone would stop its second copies, and prefer a dead proxy to this one.
-  if (overload_.get_level() >= ShedLevel::kKeepalives) {
-    reply.emplace_back(BusyFrame{2 * options_.idle_timeout});
-  }
-}
-
-void Worker::add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const {
-  const RoutePlanner& planner = *get_route_planner();
-  const IpAddress& phone_ip = flow.path.address.ip;
-  const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->membership_digest;
-  const std::optional<ProxyId> lost_id =
-      trunks_.is_serving() ? peers_.find_lost_proxy(flow.other_proxy) : std::nullopt;
-  const bool needs_routes =
-      lost_id || (digest != 0 && digest != planner.get_membership_digest(phone_ip));
-  // A phone that reports no route accepts at most kMaxFrameCount frames.
-  const bool needs_policy =
-      (flow.reports_routes || reply.empty()) && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
-  if (lost_id) reply.emplace_back(RouteAlertFrame{*lost_id});
-  if (needs_routes) reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, phone_ip)});
-  if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
-  if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
-    reply.emplace_back(
-        AlternateRoutesFrame{planner.plan_alternate_routes(flow.endpoint, phone_ip)});
-  }
 }
 
 // Returns the reply. A draining worker still relays, so it need not make the phone resend.
@@ -288,14 +235,7 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   const FragmentRelay result = trunks_.relay_fragment(now_, flow.id, relayed, fragment, name);
 
   FrameList reply;
-  if (!trunks_.is_serving_endpoint(flow.endpoint)) {
-    reply.emplace_back(UnavailableFrame{});
-  } else if (!flow.reports_routes && failures_.empty() &&
-             flow.window.get_highest() % kFragmentsPerBusyNotice == 0 &&
-             (overload_.get_level() >= ShedLevel::kSecondCopies || result.has_backlog)) {
-    // The phone then sends its only copy to its other proxy, which must not be a failed one.
-    reply.emplace_back(BusyFrame{kFragmentBusyDuration});
-  }
+  if (!trunks_.is_serving_endpoint(flow.endpoint)) reply.emplace_back(UnavailableFrame{});
   if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
 }
@@ -346,19 +286,19 @@ bool Worker::is_checked_path(const Flow& flow, const PhonePath& path) const {
 
 void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
   Flow* flow = find_valid_flow(relayed.endpoint);
-  if (flow == nullptr) {
-    const bool has_hint =
-        use_restored_hint(relayed.endpoint, relayed.needs_live_path ? ByteView() : relayed.frame);
-    PresenceReport report = has_hint && !relayed.needs_live_path
-                                ? PresenceReport{.endpoint = relayed.endpoint}
-                                : make_absence_report(relayed);
+  // A prompt costs the phone three datagrams, so it waits for a query. Until then, the phone's other
+  // routes serve it.
+  if (flow == nullptr || flow->epoch_number != epoch_number_) {
+    const RestoredHint* hint = flow == nullptr ? find_usable_hint(relayed.endpoint) : nullptr;
+    const bool has_hint = hint != nullptr && now_ < hint->awaited_until;
+    const bool holds_frame = has_hint && !relayed.needs_live_path;
+    if (has_hint) use_restored_hint(relayed.endpoint, holds_frame ? relayed.frame : ByteView());
+    PresenceReport report =
+        holds_frame ? PresenceReport{.endpoint = relayed.endpoint} : make_absence_report(relayed);
     report.is_present = has_hint;
     trunks_.send_message(trunk_id, report);
     return;
   }
-  // The phone may not know this epoch yet. The frame then only prompts it to resync.
-  if (flow->epoch_number != epoch_number_)
-    trunks_.send_message(trunk_id, make_presence_report(*flow));
   const std::uint8_t frame_type = ByteReader(relayed.frame).read_u8();
   // Without acknowledgements, an older client of the endpoint would move to a proxy that lacks the
   // newer flow, and receive the endpoint's requests there.
@@ -381,10 +321,15 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
 
 void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
   const Flow* flow = find_valid_flow(query.endpoint);
-  PresenceReport report =
-      flow != nullptr ? make_presence_report(*flow)
-                      : PresenceReport{.endpoint = query.endpoint,
-                                       .is_present = find_usable_hint(query.endpoint) != nullptr};
+  RestoredHint* hint = flow == nullptr ? find_usable_hint(query.endpoint) : nullptr;
+  PresenceReport report = flow != nullptr ? make_presence_report(*flow)
+                                          : PresenceReport{.endpoint = query.endpoint, .is_present = hint != nullptr};
+  if (hint != nullptr) {
+    hint->awaited_until = now_ + timing::kSendTimeout;
+    use_restored_hint(query.endpoint, {});
+  } else if (flow != nullptr && flow->has_path && flow->epoch_number != epoch_number_) {
+    send_prompt(*flow, flow->path);
+  }
   report.query_number = query.query_number;
   trunks_.send_message(trunk_id, report);
 }

@@ -14,7 +14,7 @@ constexpr Duration kChallengeInterval = 1s;
 
 void Worker::send_liveness_challenge(const Flow& flow) {
   send_frames(flow, flow.path, flow.window.get_highest(),
-              {PathChallengeFrame{flow.confirmed_cause}});
+              {PathChallengeFrame{}});
 }
 
 void Worker::start_liveness_check(const Flow& candidate) {

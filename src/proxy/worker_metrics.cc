@@ -26,7 +26,7 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       streams_(registry.add_gauge("sigedge_tcp_streams", "TCP connections that carry datagrams.")),
       lost_proxies_(registry.add_gauge(
           "sigedge_lost_proxies",
-          "Registered proxies that no gateway reaches or that flap, summed over the workers.")),
+          "Registered proxies that no gateway reaches, summed over the workers.")),
       address_hints_(
           registry.add_gauge("sigedge_address_hints",
                              "Hints of the previous process whose phones have not yet returned.")),
@@ -47,7 +47,7 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       path_validations_(registry.add_counter("sigedge_path_validations_total",
                                              "Phone addresses that answered a challenge.")),
       route_alerts_(registry.add_counter("sigedge_route_alerts_total",
-                                         "Datagrams that told a phone of a lost proxy.")),
+                                         "Datagrams that gave a phone another route list.")),
       resync_prompts_(
           registry.add_counter("sigedge_resync_prompts_total",
                                "Datagrams that told a phone of this proxy's new epoch.")),
@@ -87,9 +87,9 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   downlink_frames_.set_total(worker.downlink_fragment_count);
   record_reads_.set_total(worker.record_read_count);
   path_validations_.set_total(worker.path_validation_count);
-  route_alerts_.set_total(worker.route_alert_count);
+  route_alerts_.set_total(worker.route_list_count);
   resync_prompts_.set_total(worker.resync_prompt_count);
-  for (std::size_t index = 0; index < kInputQueueCount; ++index) {
+  for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
     drops_by_queue_[index]->set_total(io.drop_counts[index]);
   }
   send_drops_.set_total(io.send_drop_count);

@@ -7,7 +7,7 @@
 
 namespace sigedge::proxy {
 
-using InputDropCounts = std::array<std::uint64_t, kInputQueueCount>;  // By InputQueue.
+using InputDropCounts = std::array<std::uint64_t, kTrafficClassCount>;  // By TrafficClass.
 
 // What a worker's sockets and thread measure, as opposed to its state machine.
 struct WorkerIoStatistics {

@@ -11,9 +11,6 @@
 namespace sigedge::proxy {
 namespace {
 
-// Notices that are due within this time share a wake-up and a system call.
-constexpr Duration kNoticeBatchInterval = 1ms;
-
 Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -45,13 +42,14 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
       tick_timer_(loop, [this] { handle_tick(); }),
       load_timer_(loop, [this] { finish_deferred_loads(); }),
-      notice_timer_(loop, [this] { send_notices(); }) {
+      sample_timer_(loop, [this] { sample_load(); }) {
   if (const std::string& directory = context.config.node.state_directory; !directory.empty()) {
     hint_file_.emplace(get_hint_file_path(directory, worker_index), context.hint_writer_loop,
                        socket_.get_local_addresses());
   }
   loop.set_batch_interval(context.config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval);
+  sample_timer_.start_periodic(CapacityController::kSampleInterval);
 }
 
 void WorkerRuntime::set_view(const ClusterView& view) {
@@ -132,7 +130,7 @@ PhoneSocketCallbacks WorkerRuntime::make_socket_callbacks() {
   callbacks.on_batch = [this](std::span<const ByteView> datagrams) {
     if (Worker* worker = lifecycle_.get_worker()) worker->prefetch_for_datagrams(datagrams);
   };
-  callbacks.on_read = [this](MonotonicTime now, InputQueue queue, bool has_backlog) {
+  callbacks.on_read = [this](MonotonicTime now, TrafficClass queue, bool has_backlog) {
     if (Worker* worker = lifecycle_.get_worker()) worker->set_backlog(now, queue, has_backlog);
   };
   callbacks.admits_new_routes = [this] {
@@ -172,7 +170,7 @@ void WorkerRuntime::handle_tick() {
     if (!was_started) trunks_.set_gateways(trunk_addresses_);
     trunks_.remove_unlisted_connections();
     finish_deferred_loads();
-    send_notices();
+    get_worker().set_capacity(context_.capacity.get_capacity());
     if (hint_file_) hint_file_->flush_hints();
     publish_route_planner();
     publish_statistics();
@@ -181,8 +179,8 @@ void WorkerRuntime::handle_tick() {
 }
 
 void WorkerRuntime::read_drop_counts() {
-  for (std::size_t index = 0; index < kInputQueueCount; ++index) {
-    const auto queue = static_cast<InputQueue>(index);
+  for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
+    const auto queue = static_cast<TrafficClass>(index);
     const std::uint64_t count = socket_.read_drop_count(queue);
     if (std::exchange(drop_counts_[index], count) != count) get_worker().record_drop(queue);
   }
@@ -198,10 +196,17 @@ void WorkerRuntime::schedule_deferred_loads() {
   if (get_worker().has_deferred_loads() && !load_timer_.is_armed()) load_timer_.start_after(0s);
 }
 
-void WorkerRuntime::send_notices() {
-  const MonotonicTime now = net::read_monotonic_time();
-  get_worker().send_notices(now);
-  notice_timer_.start_at(std::max(get_worker().get_notice_deadline(), now + kNoticeBatchInterval));
+void WorkerRuntime::sample_load() {
+  if (lifecycle_.get_worker() == nullptr) return;
+  LoadSample sample = trunks_.sample_segments();
+  const WorkerStatistics statistics = get_worker().get_statistics();
+  const WorkerStatistics previous = std::exchange(sampled_statistics_, statistics);
+  // A new route causes a store's reply, and one datagram more than an open one.
+  const std::uint64_t read_count = statistics.record_read_count - previous.record_read_count;
+  sample.packet_count += statistics.received_datagram_count - previous.received_datagram_count + read_count;
+  sample.opening_packet_count = read_count + statistics.path_validation_count - previous.path_validation_count;
+  sample.is_worker_overloaded = shed_level_ >= ShedLevel::kHandshakes;
+  context_.capacity.add_worker_sample(net::read_monotonic_time(), sample);
 }
 
 void WorkerRuntime::publish_route_planner() {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/phone_diagnostics.h"
+#include "proxy/capacity_monitor.h"
 #include "proxy/config.h"
 #include "proxy/hint_file.h"
 #include "proxy/phone_socket.h"
@@ -23,6 +24,7 @@ struct WorkerContext {
   const ProxyConfig& config;
   service::Node& node;
   ProcessEpoch& epoch;
+  CapacityMonitor& capacity;
   control::PhoneDiagnostics& diagnostics;
   net::EventLoop& hint_writer_loop;
   // Optional. Receives each new Worker::get_route_planner(), on the worker's thread.
@@ -64,7 +66,7 @@ class WorkerRuntime final : private WorkerOutput {
   void read_drop_counts();
   void finish_deferred_loads();
   void schedule_deferred_loads();
-  void send_notices();
+  void sample_load();
   void publish_route_planner();
   void publish_statistics();
   // Requires that the worker has started.
@@ -82,7 +84,8 @@ class WorkerRuntime final : private WorkerOutput {
   std::shared_ptr<const RoutePlanner> published_route_planner_;
   net::Timer tick_timer_;
   net::Timer load_timer_;
-  net::Timer notice_timer_;
+  net::Timer sample_timer_;
+  WorkerStatistics sampled_statistics_;
 
   InputDropCounts drop_counts_{};
   std::atomic<WorkerState> state_ = WorkerState::kWaitingForStore;

@@ -7,7 +7,7 @@
 #include "crypto/key_ring.h"
 #include "protocol/drop_reason.h"
 #include "protocol/handshake_messages.h"
-#include "protocol/placement.h"
+#include "protocol/route_planner.h"
 #include "protocol/timing.h"
 #include "protocol/trunk_messages.h"
 #include "proxy/address_hint.h"
@@ -25,6 +25,8 @@ struct WorkerOptions {
   std::size_t worker_index = 0;
   std::size_t worker_count = 1;
 
+  std::uint16_t weight = RouteCapacity::kDefaultWeight;
+  std::size_t route_count = kRouteCount;  // Of each phone.
   KeepalivePolicy keepalive;
   // The floor for a phone that shortens its interval because its NAT mappings expire.
   Duration min_keepalive_interval = keepalive.interval / 3;
@@ -83,7 +85,7 @@ struct WorkerStatistics {
   std::uint64_t downlink_fragment_count = 0;
   std::uint64_t record_read_count = 0;
   std::uint64_t path_validation_count = 0;
-  std::uint64_t route_alert_count = 0;
+  std::uint64_t route_list_count = 0;
   std::uint64_t resync_prompt_count = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};  // By DropReason.
 };

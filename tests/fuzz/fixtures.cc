@@ -35,7 +35,7 @@ FlowGrant make_flow_grant(std::uint8_t index) {
       .flow_id = record.flow_id,
       .issued_at = record.created_at,
       .expires_at = record.expires_at,
-      .routes = {.membership_digest = 1, .entries = {{ProxyId{1}, make_address(1), Epoch{{1}}}}}};
+      .routes = {.digest = 1, .entries = {{ProxyId{1}, make_address(1), Epoch{{1}}}}}};
 }
 
 std::vector<Bytes> make_random_inputs() {

@@ -45,7 +45,7 @@ EndpointId ValueGenerator::generate_endpoint() {
 }
 
 RouteList ValueGenerator::generate_routes() {
-  RouteList routes{.membership_digest = generate_index(3)};
+  RouteList routes{.digest = generate_index(3)};
   routes.entries.resize(generate_index(RouteList::kMaxEntryCount + 1));
   for (RouteEntry& entry : routes.entries) {
     entry = {ProxyId{generate_index(8)}, make_address(generate_index(4)), generate_epoch()};
@@ -111,7 +111,7 @@ Bytes ValueGenerator::generate_trunk_message() {
 }
 
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(RefusalFrame::kType + 2)) {
+  switch (generate_index(ProxyAddressFrame::kType + 2)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -152,8 +152,14 @@ Frame ValueGenerator::generate_frame() {
       return RefusalFrame{generate_index(4)};
     case RenewFrame::kType:
       return RenewFrame{};
-    case BusyFrame::kType:
-      return BusyFrame{1ms * (1 << generate_index(20))};
+    case RouteReportFrame::kType:
+      return RouteReportFrame{static_cast<std::uint8_t>(generate_index(3)),
+                              {ProxyId{generate_index(8)}, ProxyId{generate_index(8)}}};
+    case ProxyAddressFrame::kType:
+      return ProxyAddressFrame{{.port = static_cast<std::uint16_t>(generate_index(4))}};
+    case RoutePlanFrame::kType:
+      return RoutePlanFrame{static_cast<std::uint8_t>(generate_index(10)), generate_bool(),
+                            {ProxyId{generate_index(8)}}};
     default:
       return generate_fragment();
   }

@@ -21,7 +21,7 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
   if (!header || !flows_.contains(header->flow_id)) {
     throw Violation("protocol", "datagram {} belongs to no granted flow", encode_hex(bytes));
   }
-  const auto& [direction, flow_id, epoch, sequence_number] = *header;
+  const auto& [direction, flow_id, epoch, sequence_number, traffic_class] = *header;
   FlowHistory& flow = flows_.at(flow_id);
   if (!flow.used_nonces.emplace(direction, epoch, sequence_number).second) {
     throw Violation("P3", "sequence number {:#x} was sealed twice for flow {} under epoch {}",

@@ -51,10 +51,20 @@ struct FrameDescriber {
   std::string operator()(const MtuProbeFrame& /*frame*/) const { return "mtu_probe"; }
   std::string operator()(const AlternateRoutesFrame& /*frame*/) const { return "alternate_routes"; }
   std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
-  std::string operator()(const BusyFrame& /*frame*/) const { return "busy"; }
+  [[nodiscard]] std::string describe_proxies(const ProxyIdList& proxy_ids) const {
+    std::string text;
+    for (const ProxyId proxy_id : proxy_ids) text += ':' + describe_proxy(proxy_id);
+    return text;
+  }
+  std::string operator()(const RouteReportFrame& frame) const {
+    return fmt::format("report({}){}", frame.open_count, describe_proxies(frame.proxy_ids));
+  }
+  std::string operator()(const ProxyAddressFrame& frame) const { return to_string(frame.address); }
+  std::string operator()(const RoutePlanFrame& frame) const {
+    return fmt::format("plan({}){}", frame.route_count, describe_proxies(frame.lost_ids));
+  }
   std::string operator()(const PhoneStatusFrame& frame) const {
-    return fmt::format("other({}){}", describe_proxy(frame.other_proxy),
-                       frame.is_quiet ? " quiet" : "");
+    return frame.is_quiet ? "quiet" : "status";
   }
   std::string operator()(const GatewayOfferFrame& frame) const {
     std::string text = "offer";

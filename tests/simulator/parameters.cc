@@ -150,6 +150,7 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
       (parameters.profile == kPartition && random.generate_bool(30))) {
     generate_chaos_parameters(random, parameters);
   }
+  parameters.worker.route_count = parameters.route_count;
   parameters.issuer.keepalive.has_standby = parameters.route_count > 1;
   return parameters;
 }

@@ -53,18 +53,11 @@ void PhoneProcess::handle_network_change() {
   finish_client_call();
 }
 
-void PhoneProcess::handle_stream_loss() {
+void PhoneProcess::handle_stream_loss(const SocketAddress& address) {
   world_.scheduler.write_trace("{} loses a stream", host_.name);
   if (get_status().transport != Transport::kTcp) return;
-  reconnect_deadline_ = host_.read_clock() + world_.parameters.issuer.keepalive.interval / 2;
-  client_.handle_stream_loss(host_.read_clock());
+  client_.handle_stream_loss(host_.read_clock(), address);
   finish_client_call();
-}
-
-void PhoneProcess::handle_connect_timeout(const Packet& latest_packet) {
-  if (get_status().transport == Transport::kTcp && host_.read_clock() < reconnect_deadline_) {
-    world_.access_network.write_to_stream(host_, latest_packet);
-  }
 }
 
 bool PhoneProcess::is_ready() const {

@@ -17,9 +17,8 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   std::size_t send_message(std::size_t size);
   void receive_packet(const Packet& packet);
   void handle_network_change();
-  // These two correspond to client::Session::handle_stream_close().
-  void handle_stream_loss();
-  void handle_connect_timeout(const Packet& latest_packet);
+  // Corresponds to client::Session::handle_stream_close().
+  void handle_stream_loss(const SocketAddress& address);
   // Requires that the process is killed next.
   void close_flow() { client_.close_flow(); }
   [[nodiscard]] client::ClientStatus get_status() const { return client_.get_status(); }
@@ -57,7 +56,6 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   client::Client client_;
   sip::RequestFilter filter_;
   DeadlineTimer timer_;
-  MonotonicTime reconnect_deadline_;
   std::uint64_t handshake_number_ = 0;  // Of the running or the next handshake.
   bool has_received_grant_ = false;
   std::uint64_t last_message_number_ = 0;

@@ -17,6 +17,7 @@ PhoneStream::PhoneStream(World& world, Host& phone, Host& proxy, const SocketAdd
       phone_(phone),
       proxy_(proxy),
       source_(source),
+      destination_(proxy.address),
       one_way_delay_(world.access_network.get_link(phone).one_way_delay) {
   send_syn(0s);
 }
@@ -37,14 +38,7 @@ bool PhoneStream::is_usable() const {
 }
 
 void PhoneStream::send_syn(Duration elapsed) {
-  if (elapsed >= kPhoneStallTimeout) {
-    close_stream(0s);
-    if (!phone_.is_running()) return;
-    return phone_.post_task(0s, [this] {
-      phone_.get_process<PhoneProcess>().handle_connect_timeout(
-          senders_[Direction::kUplink].packets.back());
-    });
-  }
+  if (elapsed >= kPhoneStallTimeout) return close_stream(0s);
   if (try_transmit(Direction::kUplink) && try_transmit(Direction::kDownlink)) {
     return world_.scheduler.schedule_task(2 * one_way_delay_, [this] { accept_connection(); });
   }
@@ -104,7 +98,7 @@ bool PhoneStream::try_transmit(Direction direction) {
 void PhoneStream::close_stream(Duration delay) {
   const bool was_open = std::exchange(state_, State::kClosed) == State::kOpen;
   if (!was_open || !phone_.is_running()) return;
-  phone_.post_task(delay, [this] { phone_.get_process<PhoneProcess>().handle_stream_loss(); });
+  phone_.post_task(delay, [this] { phone_.get_process<PhoneProcess>().handle_stream_loss(destination_); });
 }
 
 }  // namespace sigedge::simulator

@@ -44,6 +44,7 @@ class PhoneStream {
   Host& phone_;
   Host& proxy_;
   const SocketAddress source_;
+  const SocketAddress destination_;
   const Duration one_way_delay_;
   State state_ = State::kConnecting;
   ProcessId proxy_process_;

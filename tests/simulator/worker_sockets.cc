@@ -5,7 +5,6 @@
 namespace sigedge::simulator {
 namespace {
 
-using proxy::InputQueue;
 
 // The size of each buffer, as the time in which a worker could read it without replying.
 constexpr Duration kMessageBufferTime = 750ms;
@@ -13,18 +12,18 @@ constexpr Duration kControlBufferTime = 50ms;
 
 // While all queues have a backlog. One batch of loads would take a simulated worker a second, so
 // new routes wait for spare capacity here.
-InputQueue select_queue_to_read(std::size_t turn_number) {
-  constexpr std::array kOrder = {InputQueue::kMessages, InputQueue::kPathChecks,
-                                 InputQueue::kMessages, InputQueue::kKeepalives};
+TrafficClass select_queue_to_read(std::size_t turn_number) {
+  constexpr std::array kOrder = {TrafficClass::kOrdinary, TrafficClass::kPathCheck,
+                                 TrafficClass::kOrdinary, TrafficClass::kKeepalive};
   const std::size_t index = turn_number % (16 * kOrder.size() + 1);
-  return index == 0 ? InputQueue::kNewRoutes : kOrder[index % kOrder.size()];
+  return index == 0 ? TrafficClass::kNewRoute : kOrder[index % kOrder.size()];
 }
 
 }  // namespace
 
 WorkerSockets::WorkerSockets(World& world, Host& host) : world_(world), host_(host) {
-  for (std::size_t index = 0; index < proxy::kInputQueueCount; ++index) {
-    const auto queue = static_cast<InputQueue>(index);
+  for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
+    const auto queue = static_cast<TrafficClass>(index);
     sockets_.emplace(queue, Socket{proxy::QueueDelayLimiter(queue)});
   }
 }
@@ -32,10 +31,10 @@ WorkerSockets::WorkerSockets(World& world, Host& host) : world_(world), host_(ho
 void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) {
   worker_ = &worker;
   const bool is_udp = packet.path.transport == Transport::kUdp;
-  const InputQueue queue =
-      is_udp ? proxy::select_input_queue(packet.datagram->bytes.size()) : InputQueue::kMessages;
+  const TrafficClass queue =
+      is_udp ? get_traffic_class(packet.datagram->bytes) : TrafficClass::kOrdinary;
   const Duration buffer_time =
-      queue == InputQueue::kMessages ? kMessageBufferTime : kControlBufferTime;
+      queue == TrafficClass::kOrdinary ? kMessageBufferTime : kControlBufferTime;
   if (is_udp && sockets_.at(queue).packets.size() * capacity_.get_service_time() > buffer_time) {
     worker.record_drop(queue);
     world_.count_event("datagram dropped by a full socket");

@@ -36,7 +36,7 @@ class WorkerSockets {
   Host& host_;
   proxy::Worker* worker_ = nullptr;
   Capacity capacity_;
-  std::map<proxy::InputQueue, Socket> sockets_;
+  std::map<TrafficClass, Socket> sockets_;
   std::deque<std::pair<TrunkId, Bytes>> trunk_frames_;
   std::size_t queued_count_ = 0;
   std::size_t turn_number_ = 0;

@@ -41,7 +41,6 @@ void WorkerThread::handle_tick(Epoch process_epoch) {
   is_sending_unprompted_ = false;
   if (lifecycle_.get_worker() == nullptr) return;
   get_worker().finish_deferred_loads(host_.read_clock());
-  send_notices();
 
   for (const auto& [address, gateway_name] : trunk_addresses_) {
     if (!trunks_.contains(address)) add_trunk(address);
@@ -140,16 +139,6 @@ void WorkerThread::write_hint(proxy::HintIndex index,
   proxy::HintSlots& slots = host_.hint_files[options_.worker_index];
   if (index >= slots.size()) slots.resize(index + 1);
   slots[index] = hint;
-}
-
-void WorkerThread::send_notices() {
-  constexpr Duration kNoticeBatchInterval = 2ms;
-  const MonotonicTime now = host_.read_clock();
-  is_sending_unprompted_ = true;
-  get_worker().send_notices(now);
-  is_sending_unprompted_ = false;
-  notice_timer_.set_deadline(
-      std::max(get_worker().get_notice_deadline(), now + kNoticeBatchInterval));
 }
 
 void WorkerThread::add_trunk(const SocketAddress& address) {

@@ -44,7 +44,6 @@ class WorkerThread final : private proxy::WorkerOutput {
   };
 
   proxy::Worker& get_worker() { return *lifecycle_.get_worker(); }
-  void send_notices();
   void add_trunk(const SocketAddress& address);
   void update_store_timer() { store_timer_.set_deadline(store_.get_next_deadline()); }
 
@@ -55,7 +54,6 @@ class WorkerThread final : private proxy::WorkerOutput {
   std::map<SocketAddress, std::string> trunk_addresses_;
 
   WorkerSockets sockets_{world_, host_};
-  DeadlineTimer notice_timer_{host_, [this] { send_notices(); }};
   bool is_sending_unprompted_ = false;
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};

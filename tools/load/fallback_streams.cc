@@ -85,7 +85,7 @@ void FallbackStreams::close_stream_if_idle(StreamKey key) {
 
 void FallbackStreams::handle_close(StreamKey key) {
   if (const Stream& stream = streams_[key]; !stream.attempt) {
-    callbacks_.on_loss(stream.phone_index);
+    callbacks_.on_loss(stream.phone_index, key.second);
   }
   erase_stream(key);
 }

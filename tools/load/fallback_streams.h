@@ -19,7 +19,7 @@ class FallbackStreams {
   struct Callbacks {
     std::function<void(std::uint16_t proxy_index, ByteView datagram)> on_datagram;
     // A connection that had received a datagram was closed by its proxy, or failed.
-    std::function<void(std::uint32_t phone_index)> on_loss;
+    std::function<void(std::uint32_t phone_index, std::uint16_t proxy_index)> on_loss;
     std::function<Transport(std::uint32_t phone_index)> get_transport;
   };
 

@@ -87,11 +87,11 @@ FallbackStreams::Callbacks PhoneFleet::make_stream_callbacks() {
   const auto get_transport = [this](std::uint32_t phone_index) {
     return phones_[phone_index].client->get_status().transport;
   };
-  const auto handle_loss = [=, this](std::uint32_t phone_index) {
+  const auto handle_loss = [=, this](std::uint32_t phone_index, std::uint16_t proxy_index) {
     if (get_transport(phone_index) != Transport::kTcp) return;
     call_client(phone_index, [&](client::Client& client) {
       record_note("TCP connection lost");
-      client.handle_stream_loss(now_);
+      client.handle_stream_loss(now_, state_.context.proxy_addresses[proxy_index]);
     });
   };
   return {handle_datagram, handle_loss, get_transport};

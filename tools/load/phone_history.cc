@@ -14,16 +14,16 @@ constexpr std::ptrdiff_t kMaxMessageEntryCount = 400;
 constexpr std::ptrdiff_t kMaxEntryCountAfter = 20;
 
 constexpr std::array kRouteFlagNames = {"open",    "answering", "unvalidated", "probing",
-                                        "suspect", "failed",    "unavailable", "minority"};
+                                        "missed", "failed",    "unavailable", "minority"};
 
 std::uint8_t get_route_flags(const client::Path& path) {
   const std::array<bool, kRouteFlagNames.size()> flags = {
-      path.is_open,
+      path.state != client::Path::State::kClosed,
       path.is_answering(),
-      path.was_contacted() && path.validation != client::Path::Validation::kComplete,
+      path.was_contacted() && path.state != client::Path::State::kOpen,
       path.is_probing,
-      path.is_suspect,
-      path.has_failed,
+      path.missed_round_count != 0,
+      path.has_failed(),
       path.is_unavailable,
       path.is_minority()};
   std::uint8_t mask = 0;
@@ -109,7 +109,7 @@ void PhoneHistory::record_routes(std::uint32_t phone_index, RunTime time,
   for (const client::Route& route : routes) {
     const std::optional<std::uint16_t> proxy_index = context_.find_proxy_index(route.entry.address);
     if (!proxy_index || entry.count == entry.states.size()) continue;
-    const RouteState state{*proxy_index, get_route_flags(route.path), route.path.unanswered_count};
+    const RouteState state{*proxy_index, get_route_flags(route.path), route.path.timeout_count};
     entry.states[entry.count++] = state;
     hash = absl::HashOf(hash, state.proxy_index, state.flag_mask, state.timeout_count);
   }

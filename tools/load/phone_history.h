@@ -19,7 +19,7 @@ class PhoneHistory {
     bool is_lost = false;  // In the access network, or at the NAT.
     Direction direction{};
     std::uint8_t frame_count = 0;
-    std::array<std::uint8_t, kMaxExtendedFrameCount> frame_indexes{};  // In the variant `Frame`.
+    std::array<std::uint8_t, kMaxFrameCount> frame_indexes{};  // In the variant `Frame`.
     std::uint8_t flag_mask = 0;  // Bit i is the main flag of frame i.
     std::uint8_t fragment_index = 0;
     std::uint32_t message_number = 0;

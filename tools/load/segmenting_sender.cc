@@ -2,7 +2,6 @@
 
 #include "protocol/datagram.h"
 #include "protocol/flow_id.h"
-#include "proxy/input_queue.h"
 
 namespace sigedge::load {
 namespace {
@@ -29,9 +28,10 @@ void SegmentingSender::queue_datagram(std::size_t proxy_index, ByteView datagram
   if (const std::optional<DatagramHeader> header = decode_datagram_header(datagram)) {
     destination_index += select_worker(get_shard(header->flow_id), worker_count_);
     flow_hash = get_random_bits(header->flow_id) % kFlowFilterSize;
-    group = find_group(destination_index, datagram.size(), flow_hash);
+    const bool is_ordinary = header->traffic_class == TrafficClass::kOrdinary;
+    if (is_ordinary) group = find_group(destination_index, datagram.size(), flow_hash);
     if (group == nullptr) group = &add_group(destination_index, datagram.size());
-    ++group->segment_count;
+    group->segment_count = is_ordinary ? group->segment_count + 1 : max_segment_count_;
   } else {
     // A malformed datagram has no worker, so its group is full.
     group = &add_group(destination_index, datagram.size());
@@ -57,17 +57,12 @@ void SegmentingSender::flush() {
 SegmentingSender::Group* SegmentingSender::find_group(std::size_t destination_index,
                                                       std::size_t datagram_size,
                                                       std::size_t flow_hash) {
-  // Within one machine, the kernel would select the worker's socket by the group's total size.
-  const auto is_message_size = [](std::size_t size) {
-    return proxy::select_input_queue(size) == proxy::InputQueue::kMessages;
-  };
-  if (!is_message_size(datagram_size)) return nullptr;
   Group* group = latest_groups_[destination_index];
   for (int count = 0; group != nullptr && count < kMaxSearchedGroupCount; ++count) {
     if (group->segment_size == datagram_size) {
       const bool is_full = group->segment_count == max_segment_count_ ||
                            group->payload.size() + datagram_size > net::kMaxSegmentedPayloadSize;
-      return is_full || !is_message_size(group->payload.size() + datagram_size) ? nullptr : group;
+      return is_full ? nullptr : group;
     }
     if (group->flow_filter.test(flow_hash)) break;
     group = group->previous;

@@ -33,7 +33,7 @@ TEST_F(ChallengeTest, NatThatRebindsForEachDatagramAddsOneAnswerPerRouteAndRound
   nat_timeout = -1s;
   const int initial_count = datagram_count;
   run_for(kIntervalCount * kMinInterval);
-  EXPECT_LE(datagram_count - initial_count, (2.5 + 2) * kIntervalCount + 10 + 2);
+  EXPECT_LE(datagram_count - initial_count, (3.5 + 3) * kIntervalCount + 10 + 3);
 }
 
 TEST_F(ChallengeTest, NextRoundRepairsARebindingAfterLostAnswersHaveEmptiedTheBudget) {

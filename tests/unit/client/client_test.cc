@@ -50,12 +50,13 @@ class ClientTest : public testing::Test, public FakeCluster {
 
 constexpr Nat64Prefix kNetworkPrefix{{0x20, 0x01, 0x0d, 0xb8, 0x01, 0x22, 0x03, 0x44}};
 
-TEST_F(ClientTest, SendsEachMessageThroughBothActiveRoutesOnly) {
+TEST_F(ClientTest, SendsEachMessageThroughTwoOfItsThreeRoutes) {
   connect_phone();
   for (int count = 0; count < 10; ++count) EXPECT_EQ(send_message(), kRtt);
   EXPECT_EQ(proxies[0].fragment_count, 10);
   EXPECT_EQ(proxies[1].fragment_count, 10);
   EXPECT_EQ(proxies[2].fragment_count, 0);
+  EXPECT_TRUE(can_reach_phone(proxies[2]));
   EXPECT_LE(count_primary_keepalives(10s), 1);
 }
 
@@ -66,12 +67,14 @@ TEST_F(ClientTest, SendsOneCopyWithoutStandby) {
   EXPECT_EQ(proxies[1].fragment_count, 0);
 }
 
-TEST_F(ClientTest, ReplacesDeadRouteAlthoughNoMessageTimesOut) {
+TEST_F(ClientTest, StopsSendingCopiesToADeadRouteAlthoughNoMessageTimesOut) {
   connect_phone();
   run_for(1s);
   proxies[0].is_running = false;
   EXPECT_EQ(send_message(), kRtt);
-  EXPECT_LT(run_until_reachable_through(1, 2), 4s);
+  run_for(3s);
+  EXPECT_EQ(send_message(), kRtt);
+  EXPECT_EQ(proxies[2].fragment_count, 1);
 }
 
 TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
@@ -83,72 +86,6 @@ TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
   EXPECT_LE(proxies[0].fragment_count + proxies[1].fragment_count, 3);
 }
 
-TEST_F(ClientTest, AlertActivatesTheNextRouteWithoutTimeout) {
-  connect_phone();
-  proxies[0].is_running = false;
-  send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}});
-  EXPECT_LE(run_until_reachable_through(1, 2), 2 * kRtt);
-}
-
-TEST_F(ClientTest, NoticesAnAddressChangeWhileProbingADeadProxy) {
-  listed_indexes = {0, 1};
-  connect_phone();
-  run_for(1s);  // The reply to the MTU probe would confirm the address.
-  proxies[0].is_running = false;
-  send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}});
-  run_for(2 * kRtt);
-  ++mapping_number;
-  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[1]); }), 1s);
-}
-
-TEST_F(ClientTest, RepeatedFalseAlertCostsOneKeepalive) {
-  connect_phone();
-  for (int count = 0; count < 5; ++count)
-    send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}});
-  EXPECT_EQ(count_primary_keepalives(5s), 1);
-  EXPECT_EQ(get_status().serving_address, proxies[0].ipv4_address);
-  run_for(30s);
-  EXPECT_FALSE(can_reach_phone(proxies[2]));
-}
-
-TEST_F(ClientTest, IgnoresAlertAboutUnusedRoute) {
-  connect_phone();
-  send_unprompted(proxies[0], {RouteAlertFrame{proxies[2].id}, RouteAlertFrame{proxies[3].id}});
-  run_for(5s);
-  EXPECT_EQ(proxies[2].keepalive_count + proxies[3].keepalive_count, 0);
-}
-
-TEST_F(ClientTest, BusyNoticeHidesNoCrash) {
-  connect_phone();
-  send_unprompted(proxies[0], {BusyFrame{100s}});
-  run_for(1s);
-  proxies[0].is_running = false;
-  EXPECT_LT(run_until_reachable_through(1, 2), 2 * 30s + 5s);
-}
-
-TEST_F(ClientTest, SendsACopyThroughABusyProxyWhenTheOtherIsDead) {
-  connect_phone();
-  proxies[0].is_running = false;
-  send_unprompted(proxies[1], {BusyFrame{100s}});
-  run_for(kRtt);
-  EXPECT_EQ(send_message(), kRtt);
-}
-
-TEST_F(ClientTest, RepairCostsThreeDatagramsAndReportsTheNewRoute) {
-  connect_phone();
-  run_until([&, count = datagram_count + 2] { return datagram_count > count; });
-  run_for(1s);
-  const int initial_count = datagram_count;
-  proxies[0].is_running = false;
-  listed_indexes = {1, 2, 3};
-  send_unprompted(proxies[1],
-                  {RouteAlertFrame{proxies[0].id}, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
-  run_for(20s);
-  EXPECT_EQ(datagram_count - initial_count, 3);
-  EXPECT_EQ(proxies[1].reported_proxy, to_proxy_tag(proxies[2].id));
-  EXPECT_EQ(proxies[2].reported_proxy, to_proxy_tag(proxies[1].id));
-}
-
 TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
   max_uplink_size = 1000;
   connect_phone();
@@ -158,7 +95,7 @@ TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
   run_for(3s);
   has_ipv4 = true;
   ++mapping_number;
-  notify_stream_loss();
+  for (const int index : listed_indexes) notify_stream_loss(proxies[index]);
   EXPECT_LE(run_until_reachable_through(0, 1), 2s);
 }
 
@@ -168,26 +105,14 @@ TEST_F(ClientTest, DoesNotReturnToADrainingProxyThatAnotherLists) {
   const auto send_drain_notice = [&](Proxy& proxy, const std::vector<int>& indexes) {
     proxy.has_gateway = false;
     listed_indexes = indexes;
-    send_unprompted(proxy, {RoutesFrame{make_route_list(IpVersion::kIpv4)}, UnavailableFrame{}});
+    send_unprompted(proxy, {RoutesFrame{make_route_list(IpVersion::kIpv4)}, RoutePlanFrame{3}, UnavailableFrame{}});
   };
   const int initial_count = proxies[0].keepalive_count;
   send_drain_notice(proxies[0], {1, 2, 3});
   send_drain_notice(proxies[1], {0, 2, 3});
+  listed_indexes = {2, 3};
   EXPECT_LE(run_until_reachable_through(2, 3), 3 * kRtt);
   EXPECT_EQ(proxies[0].keepalive_count, initial_count);
-}
-
-TEST_F(ClientTest, RepairsAfterAnAlertThatFollowsAnOutage) {
-  connect_phone();
-  run_for(5min);
-  has_ipv4 = false;
-  run_until([&] { return get_status().connectivity == Connectivity::kInterrupted; });
-  run_outage(4s);
-  proxies[0].is_running = false;
-  listed_indexes = {1, 2, 3};
-  send_unprompted(proxies[1],
-                  {RouteAlertFrame{proxies[0].id}, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
-  EXPECT_LE(run_until_reachable_through(1, 2), 2s);
 }
 
 TEST_F(ClientTest, RetriesBothRoutesWhenTheThirdEndsASilence) {
@@ -224,14 +149,11 @@ TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
   EXPECT_EQ(run_until([&] { return get_status().transport == Transport::kTcp; }, 2min), 2min);
 }
 
-TEST_F(ClientTest, IdlePhoneAvoidsTcpWhileAProxyDropsKeepalives) {
-  for (Proxy& proxy : proxies) proxy.is_busy = true;
+TEST_F(ClientTest, IdlePhoneAvoidsTcpWhileOneProxyAnswers) {
   connect_phone();
-  run_for(1min);
-  max_uplink_size = 0;
-  const Duration elapsed = run_until([&] { return get_status().transport == Transport::kTcp; }, 1h);
-  EXPECT_GT(elapsed, 170s);
-  EXPECT_LT(elapsed, 6min);
+  proxies[0].is_running = proxies[1].is_running = false;
+  EXPECT_EQ(run_until([&] { return get_status().transport == Transport::kTcp; }, 20min), 20min);
+  EXPECT_EQ(connection_count, 1);
 }
 
 TEST_F(ClientTest, ReplacesAnUnusableFlowAlthoughItWakesOften) {
@@ -357,16 +279,6 @@ TEST_F(ClientTest, StaysAboveTheFloorAndReturnsToTheFullInterval) {
   nat_timeout = 1h;
   run_for(1h);
   EXPECT_LE(count_primary_keepalives(10min), 10min / 24s);
-}
-
-TEST_F(ClientTest, KeepsItsIntervalWithoutAFloorFromTheCluster) {
-  for (Proxy& proxy : proxies) proxy.is_version_1 = true;
-  nat_timeout = 20s;
-  connect_phone();
-  run_for(10min);
-  EXPECT_GE(mapping_number, 10min / 31s);
-  EXPECT_EQ(mtu_probe_count, 0);
-  EXPECT_EQ(get_status().transport, Transport::kUdp);
 }
 
 TEST_F(ClientTest, KeepsItsIntervalAfterOutagesAndNetworkChanges) {

@@ -13,7 +13,7 @@ namespace sigedge::client {
 namespace {
 
 constexpr int kPhoneCount = 1000;
-constexpr double kKeepalivesPerSecond = 2 * kPhoneCount / 27.0;
+constexpr double kKeepalivesPerSecond = 2 * kPhoneCount / 29.4;  // With replies, 4 packets a round.
 constexpr double kMessagesPerSecond = kPhoneCount * 2100 / 500'000.0;
 constexpr double kUtilization = 0.5;  // Of the bottleneck, by the rates above.
 constexpr Duration kOneWayDelay = 25ms;
@@ -102,7 +102,9 @@ class CongestedPhone final : private ClientOutput {
     if (header.epoch != epoch) {
       write_frame(writer, ResyncFrame{ProxyId{proxy_number}});
     } else if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
+      if (find_frame<PhoneStatusFrame>(frames)->is_quiet) return;
       write_frame(writer, KeepaliveReplyFrame{keepalive->timestamp, get_cluster_time(), true});
+      write_frame(writer, RoutePlanFrame{kRouteCount});
     } else if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
       write_frame(writer, AckFrame{fragment->message_id});
     } else {

@@ -43,8 +43,8 @@ void FakeCluster::notify_network_change() {
   run_timers();
 }
 
-void FakeCluster::notify_stream_loss() {
-  client_.handle_stream_loss(get_time());
+void FakeCluster::notify_stream_loss(const Proxy& proxy) {
+  client_.handle_stream_loss(get_time(), proxy.ipv4_address);
   run_timers();
 }
 
@@ -58,9 +58,20 @@ void FakeCluster::deliver_datagram(ByteView datagram, ArrivalPath path) {
   run_timers();
 }
 
+void FakeCluster::lose_proxy(Proxy& proxy) {
+  proxy.is_running = false;
+  proxy.is_lost = true;
+}
+
+void FakeCluster::run_until_next_round() {
+  run_until([&] { return get_time() - last_sent_at_ > 1s; });
+  run_until([&, count = datagram_count] { return datagram_count > count; });
+}
+
 void FakeCluster::restart_proxy(Proxy& proxy) {
   ++proxy.epoch.bytes.back();
   proxy.is_running = true;
+  proxy.is_lost = false;
   proxy.validated_path.reset();
   proxy.highest_sequence_number = 0;
 }
@@ -72,10 +83,14 @@ bool FakeCluster::can_reach_phone(const Proxy& proxy) const {
 }
 
 RouteList FakeCluster::make_route_list(IpVersion ip_version) const {
-  RouteList routes{.membership_digest = 1};
-  for (const int index : listed_indexes) {
+  return make_route_list(listed_indexes, ip_version);
+}
+
+RouteList FakeCluster::make_route_list(const std::vector<int>& indexes, IpVersion ip_version) const {
+  RouteList routes{.digest = 1};
+  for (const int index : indexes) {
     const Proxy& proxy = proxies[index];
-    routes.membership_digest = 31 * routes.membership_digest + index;
+    routes.digest = 31 * routes.digest + index + 4 * proxy.epoch.bytes.back();
     const bool is_ipv6 = is_dual_stack && ip_version == IpVersion::kIpv6;
     routes.entries.push_back(
         {proxy.id, is_ipv6 ? proxy.ipv6_address : proxy.ipv4_address, proxy.epoch});
@@ -138,6 +153,8 @@ void FakeCluster::run_timers() {
 void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram) {
   const DatagramHeader header = decode_datagram_header(datagram).value();
   if (!proxy.has_record || header.flow_id != flow_id_) return;
+  if (!has_planner && header.traffic_class != TrafficClass::kOrdinary) return;
+  proxy.traffic_class = header.traffic_class;
   if (header.epoch != proxy.epoch) {
     return send_downlink(proxy, source, header.sequence_number, {ResyncFrame{proxy.id}});
   }
@@ -151,7 +168,7 @@ void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteVi
 
 FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
                                      const FrameList& frames) {
-  if (find_frame<MtuProbeFrame>(frames) != nullptr && !proxy.is_version_1) {
+  if (find_frame<MtuProbeFrame>(frames) != nullptr) {
     return {make_mtu_probe(Direction::kDownlink)};
   }
   if (find_frame<CloseFrame>(frames) != nullptr) {
@@ -171,11 +188,12 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     reply.emplace_back(PathChallengeFrame{token, proxy.validated_path.has_value()});
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++proxy.keepalive_count;
+    if (find_frame<PhoneStatusFrame>(frames)->is_quiet && is_validated && proxy.has_gateway) return {};
+    ++proxy.reply_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
                                            get_cluster_time() + proxy.clock_error, is_validated});
-    proxy.reported_proxy = find_frame<PhoneStatusFrame>(frames)->other_proxy;
-    if (proxy.offer) reply.emplace_back(*proxy.offer);
-    if (proxy.is_busy) reply.emplace_back(BusyFrame{200s});
+    reply.emplace_back(proxy.offer);
+    if (is_validated) add_plan(proxy, source.ip_version, frames, reply);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
     ++proxy.fragment_count;
@@ -185,16 +203,37 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     if (proxy.has_gateway && is_gateway_acknowledging)
       reply.emplace_back(AckFrame{fragment->message_id});
   }
-  if (!proxy.has_gateway) {
-    reply.emplace_back(UnavailableFrame{});
-  } else if (is_validated && !proxy.is_version_1 &&
-             find_frame<KeepalivePolicyFrame>(frames) != nullptr) {
-    reply.emplace_back(KeepalivePolicyFrame{10s});
-    const bool is_ipv4 = source.ip_version == IpVersion::kIpv4;
-    reply.emplace_back(
-        AlternateRoutesFrame{make_route_list(is_ipv4 ? IpVersion::kIpv6 : IpVersion::kIpv4)});
-  }
+  if (!proxy.has_gateway) reply.emplace_back(UnavailableFrame{});
   return reply;
+}
+
+// Plans the listed proxies that are not lost, and lists those that the phone cannot reach last.
+void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames, FrameList& reply) {
+  const auto* report = has_planner ? find_frame<RouteReportFrame>(frames) : nullptr;
+  std::vector<int> indexes = proxy.planned_indexes.value_or(listed_indexes);
+  if (report != nullptr) {
+    latest_report = *report;
+    std::ranges::stable_partition(indexes, [&](int index) {
+      return std::ranges::count(std::span(report->proxy_ids).subspan(report->open_count), proxies[index].id) == 0;
+    });
+  }
+  const std::size_t lost_count = std::ranges::stable_partition(indexes, [&](int index) { return !proxies[index].is_lost; }).size();
+  const std::size_t route_count = std::min(indexes.size() - lost_count, keepalive_policy.has_standby ? admitted_route_count : 1);
+  indexes.resize(std::min(indexes.size(), kRouteCount));
+
+  const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->list_digest;
+  const RouteList routes = make_route_list(indexes, ip_version);
+  if (digest != 0 && digest != routes.digest) reply.emplace_back(RoutesFrame{routes});
+  if (find_frame<KeepalivePolicyFrame>(frames) != nullptr) {
+    reply.emplace_back(KeepalivePolicyFrame{10s});
+    reply.emplace_back(AlternateRoutesFrame{make_route_list(indexes, ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4)});
+  }
+  if (report == nullptr) return;
+  RoutePlanFrame plan{static_cast<std::uint8_t>(route_count), true};
+  for (const Proxy& other : proxies) {
+    if (other.is_lost) plan.lost_ids.push_back(other.id);
+  }
+  reply.emplace_back(plan);
 }
 
 void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,

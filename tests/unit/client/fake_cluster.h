@@ -11,7 +11,7 @@
 namespace sigedge::client {
 
 // One production Client in simulated time, with a model of its network and of four proxies. Its
-// route list has the first three.
+// plans have the first three.
 class FakeCluster : private ClientOutput {
  public:
   static constexpr Duration kRtt = 200ms;
@@ -32,22 +32,22 @@ class FakeCluster : private ClientOutput {
     bool is_running = true;
     bool has_record = true;
     bool has_gateway = true;
-    bool is_busy = false;
-    bool is_version_1 = false;  // Skips KeepalivePolicyFrame and MtuProbeFrame.
-    // Empty for a proxy without the path extension.
-    std::optional<GatewayOfferFrame> offer = GatewayOfferFrame{false, {GatewayId{1}, GatewayId{2}}};
+    bool is_lost = false;  // The others know that no gateway reaches it.
+    GatewayOfferFrame offer{false, {GatewayId{1}, GatewayId{2}}};
+    std::optional<std::vector<int>> planned_indexes;  // Replaces the cluster's plan in its replies.
     Duration clock_error{};
     std::optional<SourcePath> validated_path;
     std::uint64_t highest_sequence_number = 0;
     int keepalive_count = 0;
     int fragment_count = 0;
-    ProxyTag reported_proxy{};
+    int reply_count = 0;  // Of keepalives.
+    TrafficClass traffic_class{};  // Of the latest datagram.
     std::optional<GatewayNameFrame> gateway_name;  // Beside the latest fragment.
   };
 
   FakeCluster();
 
-  // Runs until both active routes answer.
+  // Runs until no keepalive awaits its reply.
   void connect_phone();
   void run_for(Duration duration) { scheduler_.run_for(duration); }
   // Returns the elapsed time, which is `timeout` if `condition` never held.
@@ -57,9 +57,13 @@ class FakeCluster : private ClientOutput {
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
   void send_prompt(const Proxy& proxy);
   void notify_network_change();
-  void notify_stream_loss();
+  void notify_stream_loss(const Proxy& proxy);
   void renew_flow();
   void deliver_datagram(ByteView datagram, ArrivalPath path = {});
+  // The proxy stops, and the others know it.
+  static void lose_proxy(Proxy& proxy);
+  // Runs until the phone sends a datagram after a second without any.
+  void run_until_next_round();
   static void restart_proxy(Proxy& proxy);
 
   // Returns whether a datagram from `proxy` would reach the phone.
@@ -70,6 +74,8 @@ class FakeCluster : private ClientOutput {
   ClientOptions options{.proxy_addresses = {{}}};
   std::deque<Proxy> proxies;
   std::vector<int> listed_indexes{0, 1, 2};
+  std::size_t admitted_route_count = kRouteCount;
+  bool has_planner = true;  // Otherwise the proxies are of release 0.4.0.
   bool is_dual_stack = false;
   KeepalivePolicy keepalive_policy;
   bool is_gateway_acknowledging = true;
@@ -94,6 +100,7 @@ class FakeCluster : private ClientOutput {
   int connection_count = 0;  // Of handshakes and checks, including failed ones.
   int datagram_count = 0;
   Bytes latest_downlink_datagram;
+  RouteReportFrame latest_report;
   int mtu_probe_count = 0;
   ClusterTime latest_message_deadline;
   [[nodiscard]] ClusterTime get_cluster_time() const {
@@ -112,6 +119,8 @@ class FakeCluster : private ClientOutput {
   bool is_lost() { return static_cast<int>(random_.generate_u64() % 100) < loss_percent; }
   void answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram);
   FrameList answer_frames(Proxy& proxy, const SourcePath& source, const FrameList& frames);
+  void add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames, FrameList& reply);
+  [[nodiscard]] RouteList make_route_list(const std::vector<int>& indexes, IpVersion ip_version) const;
   void send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
                      const FrameList& frames);
   Proxy* find_reachable_proxy(const SocketAddress& address);

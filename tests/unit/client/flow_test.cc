@@ -29,7 +29,8 @@ TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
                         .routes = {1, {{ProxyId{1}, {.port = 1}, epoch}}}};
   simulator::SeededRandom random(1);
   TransportRecorder output;
-  Flow flow({}, grant, {}, options, random, output);
+  PacketBudget budget;
+  Flow flow({}, grant, {}, options, random, output, budget);
 
   Bytes plaintext;
   ByteWriter writer(plaintext);
@@ -54,7 +55,8 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
                         .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
   simulator::SeededRandom random(1);
   TransportRecorder output;
-  Flow flow({}, grant, {}, options, random, output);
+  PacketBudget budget;
+  Flow flow({}, grant, {}, options, random, output, budget);
   MonotonicTime now;
   std::uint64_t discovery_sequence_number = 0;
   for (; discovery_sequence_number == 0; now += 100ms) {
@@ -85,7 +87,7 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
 }
 
 // The search of a silent flow reaches all three routes within 9 s, and ends with a budget of 2.
-std::size_t count_closes(Duration silence, void (Flow::*close_routes)()) {
+std::size_t count_closes(Duration silence, Priority priority) {
   const ClientOptions options{.proxy_addresses = {{.port = 1}}};
   FlowGrant grant{.expires_at = ClusterTime(6h), .keepalive = {.interval = 1h}};
   for (const std::uint8_t number : {1, 2, 3}) {
@@ -93,24 +95,25 @@ std::size_t count_closes(Duration silence, void (Flow::*close_routes)()) {
   }
   simulator::SeededRandom random(1);
   TransportRecorder output;
-  Flow flow({}, grant, {}, options, random, output);
+  PacketBudget budget;
+  Flow flow({}, grant, {}, options, random, output, budget);
   for (MonotonicTime now; now < MonotonicTime(silence); now += 100ms) {
     flow.send_due_datagrams(now, false);
   }
   output.datagrams.clear();
-  (flow.*close_routes)();
+  flow.close_routes(MonotonicTime(silence), priority);
   return output.datagrams.size();
 }
 
 TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
-  EXPECT_EQ(count_closes(9s, &Flow::close_routes_within_budget), 3);
-  EXPECT_EQ(count_closes(300s, &Flow::close_routes_within_budget), 2);
+  EXPECT_EQ(count_closes(9s, Priority::kNeeded), 3);
+  EXPECT_EQ(count_closes(300s, Priority::kNeeded), 2);
 }
 
 // Expected to fail: without each CLOSE, calls would wait for a phone that has ended its flow.
 TEST(FlowTest, FinalClosesStayWithinTheBudget) {
-  EXPECT_EQ(count_closes(9s, &Flow::close_routes), 3);
-  const std::size_t close_count = count_closes(300s, &Flow::close_routes);
+  EXPECT_EQ(count_closes(9s, Priority::kNone), 3);
+  const std::size_t close_count = count_closes(300s, Priority::kNone);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(close_count, 2), "close_count");
 }
 
@@ -122,7 +125,8 @@ std::size_t count_answers_to_prompts(bool has_earlier_resync) {
                         .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
   simulator::SeededRandom random(1);
   TransportRecorder output;
-  Flow flow({}, grant, {}, options, random, output);
+  PacketBudget budget;
+  Flow flow({}, grant, {}, options, random, output, budget);
   MonotonicTime now(20s);
   DatagramSealer sealer(Direction::kDownlink, 1);
   const auto receive_frame = [&](const Frame& frame) {

@@ -9,18 +9,17 @@ namespace {
 
 class GatewayNameTest : public testing::Test, public FakeCluster {
  protected:
-  // Proxy 0 loses the other zones, and tells the phone that its standby is lost.
+  // Proxy 0 loses the other zones. It plans itself, and one proxy that it takes for lost.
   void isolate_first_proxy() {
     proxies[0].offer = {true, {GatewayId{9}}};
-    listed_indexes = {0};
-    send_unprompted(proxies[0], {RouteAlertFrame{proxies[1].id}, *proxies[0].offer,
-                                 RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+    proxies[0].planned_indexes = {0, 1};
+    send_unprompted(proxies[0], {proxies[0].offer});
   }
 
   void send_offers(const std::array<GatewayId, 3>& gateway_ids) {
     for (const int index : {0, 1}) {
       proxies[index].offer = {false, gateway_ids};
-      send_unprompted(proxies[index], {*proxies[index].offer});
+      send_unprompted(proxies[index], {proxies[index].offer});
     }
     run_for(kRtt);
   }
@@ -66,14 +65,6 @@ TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
   }
 }
 
-TEST_F(GatewayNameTest, NamesNoGatewayIfOneProxyWouldIgnoreIt) {
-  proxies[1].offer.reset();
-  connect_phone();
-  send_message();
-  EXPECT_EQ(proxies[1].fragment_count, 1);
-  EXPECT_FALSE(proxies[0].gateway_name);
-}
-
 TEST_F(GatewayNameTest, DoesNotResendBeforeTheTimeoutAfterAResync) {
   connect_phone();
   for (Proxy& proxy : proxies) restart_proxy(proxy);
@@ -101,27 +92,13 @@ TEST_F(GatewayNameTest, UsesTheMinorityIfTheOtherZonesAreDead) {
   EXPECT_EQ(proxies[0].gateway_name.value().gateway_id, GatewayId{9});
 }
 
-TEST_F(GatewayNameTest, IdlePhoneRepairsWithinOneRoundIfBothOfItsZonesAreDead) {
+TEST_F(GatewayNameTest, IdlePhoneFollowsTheMinorityWithinOneRoundIfTwoZonesAreDead) {
   connect_phone();
   run_for(1min);
-  proxies[0].is_running = proxies[1].is_running = false;
+  for (const int index : {0, 1}) lose_proxy(proxies[index]);
   proxies[2].offer = proxies[3].offer = {true, {GatewayId{9}}};
   listed_indexes = {2, 3};
-  run_until([&] { return can_reach_phone(proxies[2]); });
-  run_for(2s);
-  send_unprompted(proxies[2], {*proxies[2].offer, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
-  EXPECT_LE(run_until([&] { return can_reach_phone(proxies[3]); }), 2 * kRtt);
-}
-
-TEST_F(GatewayNameTest, TakesTheMinoritysListBeforeTheOtherRoutesHaveFailed) {
-  connect_phone();
-  run_for(1min);
-  proxies[0].is_running = proxies[1].is_running = false;
-  proxies[2].offer = proxies[3].offer = {true, {GatewayId{9}}};
-  listed_indexes = {2, 3};
-  run_until([&] { return can_reach_phone(proxies[2]); });
-  send_unprompted(proxies[2], {*proxies[2].offer, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
-  EXPECT_LE(run_until([&] { return can_reach_phone(proxies[3]); }), 5s);
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[3]); }), 30s + 5s);
 }
 
 TEST_F(GatewayNameTest, MinorityMayNotDivertARetransmissionWhileTheGatewayIsReachable) {

@@ -156,7 +156,7 @@ TEST(ProxySearchTest, AdmissionChecksTryDrainedProxiesLast) {
       cluster.listed_indexes = {2};
       const RoutesFrame list{cluster.make_route_list(IpVersion::kIpv4)};
       for (const int index : {0, 1})
-        cluster.send_unprompted(cluster.proxies[index], {list, UnavailableFrame{}});
+        cluster.send_unprompted(cluster.proxies[index], {list, RoutePlanFrame{1}, UnavailableFrame{}});
       FakeCluster::restart_proxy(cluster.proxies[is_listed_proxy_running ? 2 : 0]);
 
       cluster.run_until([&] { return cluster.handshake_count == 2; }, 10min);

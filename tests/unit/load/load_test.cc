@@ -8,7 +8,7 @@
 #include "load/timer_wheel.h"
 #include "load/zipf_sampler.h"
 #include "protocol/flow_id.h"
-#include "proxy/input_queue.h"
+#include "protocol/datagram.h"
 #include "proxy/phone_socket.h"
 
 namespace sigedge::load {
@@ -207,26 +207,26 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
   const std::pair<std::size_t, std::vector<std::size_t>> cases[] = {
       {4, {200}},
       {4, {kMaxDatagramSize - 1}},
-      {4, {proxy::kMinKeepaliveSize}},
-      {40, {proxy::kMinKeepaliveSize, 200, 200, 201, 500, kMaxDatagramSize}}};
+      {4, {72}},
+      {40, {72, 200, 200, 201, 500, kMaxDatagramSize}}};
   for (const auto& [flow_count, sizes] : cases) {
     // By socket index and shard.
     std::map<std::pair<std::size_t, int>, std::vector<Bytes>> expected, received;
     for (std::size_t count = 0; count < kDatagramCount; ++count) {
       const int shard = random.generate_index(flow_count);
       Bytes datagram(random.select_element(sizes), shard);
-      datagram.front() = static_cast<std::uint8_t>(Direction::kUplink);
+      datagram.front() = static_cast<std::uint8_t>(Direction::kUplink) + 2 * random.generate_index(2);
       datagram.back() = count;
       sender.queue_datagram(0, datagram);
       const std::size_t first_index =
-          kWorkerCount * static_cast<std::size_t>(proxy::select_input_queue(datagram.size()));
+          kWorkerCount * static_cast<std::size_t>(get_traffic_class(datagram));
       expected[{first_index + select_worker(shard, kWorkerCount), shard}].push_back(datagram);
     }
     sender.flush();
 
     const MonotonicTime deadline = net::read_monotonic_time() + 10s;
     for (std::size_t count = 0; count < kDatagramCount && net::read_monotonic_time() < deadline;) {
-      for (std::size_t index = 0; index < kWorkerCount * proxy::kInputQueueCount; ++index) {
+      for (std::size_t index = 0; index < kWorkerCount * kTrafficClassCount; ++index) {
         const net::UdpSocket& input = (*workers)[index % kWorkerCount][index / kWorkerCount];
         for (const net::ReceivedDatagram& datagram : receiver.receive_batch(input)) {
           const int shard = datagram.payload[kDatagramFlowIdOffset + kFlowIdShardOffset];

@@ -8,7 +8,7 @@
 #include "protocol/flow_id.h"
 #include "protocol/flow_record.h"
 #include "protocol/limits.h"
-#include "protocol/placement.h"
+#include "protocol/route_planner.h"
 #include "protocol/renewal_proof.h"
 #include "protocol/replay_window.h"
 
@@ -159,7 +159,7 @@ TEST(RoutePlannerTest, OmitsDrainingProxyAndMatchesIpVersion) {
       std::vector<ProxyMember>{{.name = "a", .addresses = {ipv4, ipv6}},
                                {.name = "b", .addresses = {ipv4}, .is_draining = true}});
   for (const SocketAddress& address : {ipv4, ipv6}) {
-    EXPECT_EQ(planner.plan_routes({}, address.ip).entries,
+    EXPECT_EQ(planner.make_route_list(planner.plan_routes({}), address.ip.is_ipv4()).entries,
               (std::vector<RouteEntry>{{make_proxy_id("a"), address}}));
   }
 }

@@ -58,7 +58,6 @@ void expect_datagram_vector(const std::string& name, Direction direction,
 
 TEST(FrameSizeTest, ConstantsMatchEncoding) {
   EXPECT_EQ(encode_frames({CloseFrame{}}).size(), kFrameHeaderSize);
-  EXPECT_EQ(encode_frames({KeepaliveFrame{}}).size(), KeepaliveFrame::kEncodedSize);
   EXPECT_EQ(encode_frames({FragmentFrame{}}).size(), FragmentFrame::kEncodedOverhead);
 }
 
@@ -77,7 +76,7 @@ TEST(TestVectorTest, DatagramsMatch) {
 
 TEST(TestVectorTest, OptionalFramesMatch) {
   EXPECT_EQ(encode_frames({RouteAlertFrame{ProxyId{2}}, KeepalivePolicyFrame{10s},
-                           LossNoticeFrame{}, BusyFrame{60s}}),
+                           LossNoticeFrame{}}),
             read_vector("optional_frames"));
 }
 
@@ -87,6 +86,11 @@ TEST(TestVectorTest, ExtensionFramesMatch) {
                            GatewayNameFrame{GatewayId{7}, 2, false, MessagePriority::kNewCall},
                            RenewFrame{}, RefusalFrame{5}}),
             read_vector("extension_frames"));
+}
+
+TEST(TestVectorTest, RouteFramesMatch) {
+  EXPECT_EQ(encode_frames({RouteReportFrame{1, {ProxyId{2}, ProxyId{3}}}, RoutePlanFrame{2, true, {ProxyId{3}}}, ProxyAddressFrame{*parse_socket_address("192.0.2.1:7400")}}),
+            read_vector("route_frames"));
 }
 
 TEST(FrameSizeTest, GatewayNameFitsBesideAFullFragment) {
@@ -157,7 +161,7 @@ RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_v
             RoutesFrame{{small_value, {{ProxyId{value}}}}}, PathChallengeFrame{value, flag}},
            {RouteAlertFrame{ProxyId{value}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{},
             AlternateRoutesFrame{{small_value, {{ProxyId{value}}}}}},
-           {MtuProbeFrame{content}, BusyFrame{1ms * small_value}},
+           {MtuProbeFrame{content}, RouteReportFrame{flag, {ProxyId{value}}}, RoutePlanFrame{3, flag, {ProxyId{value}}}, ProxyAddressFrame{{.port = 1}}},
            {PhoneStatusFrame{to_proxy_tag(ProxyId{value}), flag},
             GatewayOfferFrame{flag, {GatewayId{small_value}}}, RenewFrame{},
             GatewayNameFrame{GatewayId{small_value}, 2, flag}},
@@ -186,7 +190,7 @@ TEST(FrameTest, RejectsInconsistentFragmentsAndTooManyFrames) {
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 2, Bytes(10)}})));
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 1, {}}})));
   EXPECT_FALSE(
-      are_frames_valid(encode_frames(FrameList(kMaxExtendedFrameCount + 1, CloseFrame{}))));
+      are_frames_valid(encode_frames(FrameList(kMaxFrameCount + 1, CloseFrame{}))));
 }
 
 TEST(DatagramStreamTest, LeavesPartialDatagramUnconsumed) {

@@ -71,8 +71,8 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
     }
     const auto planner = std::make_shared<RoutePlanner>(members);
     trunks_.set_route_planner(planner);
-    for (const auto& entry : planner->plan_routes(endpoint_, {}).entries) {
-      zones_.push_back(std::stoi(planner->get_members().at(entry.proxy_id).zone));
+    for (const ProxyId proxy_id : planner->plan_routes(endpoint_).proxy_ids) {
+      zones_.push_back(std::stoi(planner->get_members().at(proxy_id).zone));
     }
   }
 

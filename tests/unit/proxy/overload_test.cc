@@ -6,12 +6,12 @@
 namespace sigedge::proxy {
 namespace {
 
-using enum InputQueue;
+using enum TrafficClass;
 
 class OverloadMonitorTest : public testing::Test {
  protected:
   // Returns the level after a tick at whose end `queue` has had a backlog for `delay`.
-  ShedLevel run_tick(InputQueue queue, Duration delay, bool has_dropped = false) {
+  ShedLevel run_tick(TrafficClass queue, Duration delay, bool has_dropped = false) {
     now_ += std::max(Worker::kTickInterval, delay);
     monitor_.set_backlog(now_ - delay, queue, delay > 0s);
     monitor_.set_backlog(now_, queue, false);
@@ -25,21 +25,21 @@ class OverloadMonitorTest : public testing::Test {
 };
 
 TEST_F(OverloadMonitorTest, ShedsInFixedOrderAndRecovers) {
-  EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
-  EXPECT_EQ(run_tick(kKeepalives, 25ms), ShedLevel::kNotices);
-  EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
-  EXPECT_EQ(run_tick(kPathChecks, 100ms), ShedLevel::kHandshakes);
-  EXPECT_EQ(run_tick(kKeepalives, 1min, /*has_dropped=*/true), ShedLevel::kKeepalives);
-  EXPECT_EQ(run_tick(kMessages, 100ms), ShedLevel::kSecondCopies);
+  EXPECT_EQ(run_tick(kKeepalive, 2ms), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kKeepalive, 25ms), ShedLevel::kNotices);
+  EXPECT_EQ(run_tick(kKeepalive, 2ms), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kPathCheck, 100ms), ShedLevel::kHandshakes);
+  EXPECT_EQ(run_tick(kKeepalive, 1min, /*has_dropped=*/true), ShedLevel::kKeepalives);
+  EXPECT_EQ(run_tick(kOrdinary, 100ms), ShedLevel::kSecondCopies);
   for (int count = 0; count < 9; ++count) {
-    EXPECT_EQ(run_tick(kMessages, 0s), ShedLevel::kSecondCopies);
+    EXPECT_EQ(run_tick(kOrdinary, 0s), ShedLevel::kSecondCopies);
   }
-  EXPECT_EQ(run_tick(kMessages, 0s), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kOrdinary, 0s), ShedLevel::kNothing);
 }
 
 TEST_F(OverloadMonitorTest, IgnoresDropsWithoutBacklog) {
-  EXPECT_EQ(run_tick(kMessages, 0s, /*has_dropped=*/true), ShedLevel::kNothing);
-  EXPECT_EQ(run_tick(kMessages, 1ms, /*has_dropped=*/true), ShedLevel::kSecondCopies);
+  EXPECT_EQ(run_tick(kOrdinary, 0s, /*has_dropped=*/true), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kOrdinary, 1ms, /*has_dropped=*/true), ShedLevel::kSecondCopies);
 }
 
 TEST_F(OverloadMonitorTest, WaitingLoadsShedNoSecondCopies) {
@@ -50,13 +50,13 @@ TEST_F(OverloadMonitorTest, WaitingLoadsShedNoSecondCopies) {
 }
 
 TEST_F(OverloadMonitorTest, AdmitsNewRoutesUnlessOtherWorkIsWaiting) {
-  monitor_.set_backlog(now_, kNewRoutes, true);
+  monitor_.set_backlog(now_, kNewRoute, true);
   monitor_.update_level(now_, /*load_count=*/50'000);
   EXPECT_TRUE(monitor_.admits_new_routes());
   monitor_.update_level(now_, /*load_count=*/100'000);
   EXPECT_FALSE(monitor_.admits_new_routes());
   monitor_.update_level(now_, /*load_count=*/0);
-  monitor_.set_backlog(now_, kKeepalives, true);
+  monitor_.set_backlog(now_, kKeepalive, true);
   EXPECT_FALSE(monitor_.admits_new_routes());
 }
 
@@ -64,7 +64,7 @@ class WorkerOverloadTest : public WorkerTest {
  protected:
   WorkerOverloadTest() { validate_first_path(); }
 
-  void overflow_queue(InputQueue queue, Duration duration) {
+  void overflow_queue(TrafficClass queue, Duration duration) {
     worker_->set_backlog(now_, queue, true);
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       worker_->record_drop(queue);
@@ -75,14 +75,11 @@ class WorkerOverloadTest : public WorkerTest {
 };
 
 TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
-  overflow_queue(kKeepalives, 5min);
+  overflow_queue(kKeepalive, 5min);
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 34);
   send_from_phone(seal_frame(KeepaliveFrame{}));
-  ASSERT_EQ(replies_.size(), 1);
-  EXPECT_FALSE(replies_[0].get_frame<BusyFrame>());
-  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{}}));
-  EXPECT_TRUE(replies_.at(1).get_frame<BusyFrame>());
+  EXPECT_EQ(replies_.size(), 1);
   advance_time(3min);
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
@@ -114,38 +111,18 @@ TEST_F(WorkerOverloadTest, SilenceOfAllPhonesExtendsIdleTimeout) {
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
 
-TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopies) {
-  overflow_queue(kMessages, 1s);
+TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopiesFromGateways) {
+  overflow_queue(kKeepalive, 1s);
+  EXPECT_FALSE(is_reported_busy_);
+  overflow_queue(kOrdinary, 1s);
+  EXPECT_TRUE(is_reported_busy_);
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 34);
-  ASSERT_EQ(replies_.size(), 2);
-  EXPECT_EQ(replies_[0].get_frame<BusyFrame>().value().duration, 2s);
-}
-
-TEST_F(WorkerTest, SizeOfDatagramSelectsItsQueue) {
-  const auto select_queue = [&](const FrameList& frames) {
-    return select_input_queue(seal_frames(frames).size());
-  };
-  const KeepalivePolicyFrame policy{1s};
-  for (FrameList frames : {FrameList{}, FrameList{PhoneStatusFrame{}}}) {
-    frames.emplace_back(KeepaliveFrame{});
-    EXPECT_EQ(select_queue(frames), kKeepalives);
-    frames.emplace_back(policy);
-    EXPECT_EQ(select_queue(frames), kNewRoutes);
-    frames.back() = PathResponseFrame{};
-    EXPECT_EQ(select_queue(frames), kPathChecks);
-    frames.emplace_back(policy);
-    EXPECT_EQ(select_queue(frames), kPathChecks);
-  }
-  EXPECT_EQ(select_queue({CloseFrame{}}), kKeepalives);
-  EXPECT_EQ(select_queue({make_mtu_probe(Direction::kUplink)}), kPathChecks);
-  EXPECT_EQ(select_queue({AckFrame{}}), kMessages);
-  const Bytes content(kFragmentSize);
-  EXPECT_EQ(select_queue({FragmentFrame{.content = content}, GatewayNameFrame{}}), kMessages);
+  EXPECT_TRUE(replies_.empty());
 }
 
 TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
-  QueueDelayLimiter limiter(kMessages);
+  QueueDelayLimiter limiter(kOrdinary);
   MonotonicTime now{1h};
   // Returns for how many milliseconds of backlog the decision stays the same.
   const auto measure_phase = [&] {
@@ -168,7 +145,7 @@ TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
 
 TEST(QueueDelayLimiterTest, DiscardsKeepalivesOnlyIfTheyWaitTooLong) {
   const auto causes_discard = [](Duration batch_time, std::size_t queue_length) {
-    QueueDelayLimiter limiter(kKeepalives);
+    QueueDelayLimiter limiter(kKeepalive);
     for (MonotonicTime now{1h}; now < MonotonicTime(1h + 5s); now += batch_time) {
       if (limiter.should_discard(now)) return true;
       limiter.record_read(now, queue_length, /*datagram_count=*/64);
@@ -182,18 +159,18 @@ TEST(QueueDelayLimiterTest, DiscardsKeepalivesOnlyIfTheyWaitTooLong) {
 
 class PhoneSocketTest : public testing::Test {
  protected:
-  static constexpr std::size_t kMessageSize = 500;
-
-  void send_datagrams(std::size_t count, std::size_t size) {
-    for (sent_count_ += count; count != 0; --count) phone_.send_datagram(address_, Bytes(size));
+  void send_datagrams(std::size_t count, TrafficClass traffic_class) {
+    DatagramBuffer buffer;
+    const ByteView datagram = DatagramSealer(Direction::kUplink, 1).seal_datagram({}, {}, {}, Bytes(20), buffer, traffic_class);
+    for (sent_count_ += count; count != 0; --count) phone_.send_datagram(address_, datagram);
   }
 
   bool receive_all_datagrams() {
     return loop_.run_until(
         [&] {
-          return !has_backlog_ && sizes_.size() + socket_.read_drop_count(kKeepalives) +
-                                          socket_.read_drop_count(kPathChecks) +
-                                          socket_.read_drop_count(kNewRoutes) ==
+          return !has_backlog_ && classes_.size() + socket_.read_drop_count(kKeepalive) +
+                                          socket_.read_drop_count(kPathCheck) +
+                                          socket_.read_drop_count(kNewRoute) ==
                                       sent_count_;
         },
         30s);
@@ -202,8 +179,8 @@ class PhoneSocketTest : public testing::Test {
   PhoneSocketCallbacks make_callbacks() {
     return {
         [this](std::span<const ByteView>) { std::this_thread::sleep_for(batch_delay_); },
-        [this](MonotonicTime, const PhonePath&, ByteView bytes) { sizes_.push_back(bytes.size()); },
-        [this](MonotonicTime, InputQueue, bool has_backlog) { has_backlog_ = has_backlog; },
+        [this](MonotonicTime, const PhonePath&, ByteView bytes) { classes_.push_back(get_traffic_class(bytes)); },
+        [this](MonotonicTime, TrafficClass, bool has_backlog) { has_backlog_ = has_backlog; },
         [] { return false; }};
   }
 
@@ -216,39 +193,35 @@ class PhoneSocketTest : public testing::Test {
       make_callbacks()};
   Duration batch_delay_{};
   std::size_t sent_count_ = 0;
-  std::vector<std::size_t> sizes_;
+  std::vector<TrafficClass> classes_;
   bool has_backlog_ = false;
 };
 
 TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
-  for (const auto& [size, queue] : kControlDatagramSizes) {
-    const auto first_index = std::ssize(sizes_);
-    send_datagrams(384, size);
-    send_datagrams(1, kMessageSize);
+  for (const TrafficClass queue : {kKeepalive, kPathCheck, kNewRoute}) {
+    const auto first_index = std::ssize(classes_);
+    send_datagrams(384, queue);
+    send_datagrams(1, kOrdinary);
     ASSERT_TRUE(receive_all_datagrams());
-    const auto first = sizes_.begin() + first_index;
-    EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 64) << size;
+    const auto first = classes_.begin() + first_index;
+    EXPECT_LE(std::find(first, classes_.end(), kOrdinary) - first, 64) << static_cast<int>(queue);
   }
 }
 
 TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
-  const std::size_t new_route_size =
-      std::ranges::find(kControlDatagramSizes, kNewRoutes, [](auto entry) {
-        return entry.second;
-      })->first;
-  send_datagrams(200, new_route_size);
-  send_datagrams(400, kMinKeepaliveSize);
+  send_datagrams(200, kNewRoute);
+  send_datagrams(400, kKeepalive);
   ASSERT_TRUE(receive_all_datagrams());
-  EXPECT_LE(std::ranges::count(std::span(sizes_).first(400), new_route_size), 64);
+  EXPECT_LE(std::ranges::count(std::span(classes_).first(400), kNewRoute), 64);
 }
 
 TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
   batch_delay_ = QueueDelayLimiter::kMaxControlDelay / 2;
-  send_datagrams(200, kMinKeepaliveSize);
-  send_datagrams(130, kMessageSize);
+  send_datagrams(200, kKeepalive);
+  send_datagrams(130, kOrdinary);
   ASSERT_TRUE(receive_all_datagrams());
-  EXPECT_EQ(std::ranges::count(sizes_, kMinKeepaliveSize), 64);
-  EXPECT_EQ(std::ranges::count(sizes_, kMessageSize), 130);
+  EXPECT_EQ(std::ranges::count(classes_, kKeepalive), 64);
+  EXPECT_EQ(std::ranges::count(classes_, kOrdinary), 130);
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ TEST_F(ProxyLifecycleTest, RegistersOnlyWithAStoreAndAgainAfterANewEpoch) {
   threads_.epoch = Epoch{{2}};
   advance_time(1s);
   EXPECT_EQ(registrations_.at(1).epoch, threads_.epoch);
-  EXPECT_EQ(view_->worker.route_planner->plan_routes({}, {}).entries.at(0).epoch, threads_.epoch);
+  EXPECT_EQ(view_->worker.route_planner->get_members().begin()->second.epoch, threads_.epoch);
 
   lifecycle_.start_drain();
   EXPECT_EQ(view_->worker.route_planner->get_proxy_count(), 0);

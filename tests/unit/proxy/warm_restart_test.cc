@@ -21,9 +21,9 @@ class WarmRestartTest : public WorkerTest {
 
 TEST_F(WarmRestartTest, CalledPhoneIsPromptedAndGetsFrameOnlyAfterValidation) {
   start_worker({});
+  EXPECT_TRUE(query_presence());
   send_downlink_ack();
   finish_read();
-  EXPECT_TRUE(reports_.at(0).is_present);
   ASSERT_EQ(replies_.size(), 1);
   EXPECT_EQ(replies_[0].path, kFirstPath);
   EXPECT_EQ(replies_[0].plaintext.size(), 8 + kFrameHeaderSize + sizeof(ProxyId));
@@ -38,18 +38,20 @@ TEST_F(WarmRestartTest, CalledPhoneIsPromptedAndGetsFrameOnlyAfterValidation) {
   EXPECT_EQ(hints_[0].value().path, kSecondPath);
 }
 
-TEST_F(WarmRestartTest, IdlePhoneIsPromptedFiveTimesAndFramesRepeatPromptAtLimitedRate) {
+TEST_F(WarmRestartTest, OnlyQueriesPromptAPhoneAndAtLimitedRate) {
   start_worker({});
   for (int count = 0; count < 600; ++count) {
-    advance_time(100ms);
-    finish_read();
-  }
-  EXPECT_EQ(replies_.size(), 5);
-  for (int count = 0; count < 20; ++count) {
     send_downlink_ack();
+    advance_time(100ms);
+    EXPECT_FALSE(is_reading_);
+  }
+  EXPECT_TRUE(replies_.empty());
+  for (int count = 0; count < 20; ++count) {
+    query_presence();
+    finish_read();
     advance_time(50ms);
   }
-  EXPECT_EQ(replies_.size(), 7);
+  EXPECT_EQ(replies_.size(), 2);
 }
 
 TEST_F(WarmRestartTest, HintSurvivesAnotherRestartButExpiresOneIdleTimeoutAfterTheFirst) {
@@ -85,6 +87,7 @@ TEST_F(WarmRestartTest, RenewalReplacesHintOfItsEndpoint) {
 TEST_F(WarmRestartTest, HintGivesNoFrameToAnotherEndpointsFlow) {
   endpoint_ = hints_.at(0)->endpoint = make_endpoint_id("bob", {});
   start_worker({});
+  query_presence();
   send_downlink_ack();
   send_from_phone(seal_frame(KeepaliveFrame{}));
   answer_challenge(replies_.at(0));
@@ -95,28 +98,30 @@ TEST_F(WarmRestartTest, HintGivesNoFrameToAnotherEndpointsFlow) {
 TEST_F(WarmRestartTest, RevokedPhoneIsNotPrompted) {
   view_.revocations = test::make_revocations({{"alice"}});
   start_worker({});
-  send_downlink_ack();
+  query_presence();
   finish_read();
   EXPECT_TRUE(replies_.empty());
   EXPECT_FALSE(query_presence());
 }
 
-TEST_F(WarmRestartTest, NewEpochPromptsResidentFlowUntilItResyncs) {
+TEST_F(WarmRestartTest, QueryPromptsResidentFlowOfAnEarlierEpochUntilItResyncs) {
   worker_->adopt_epoch(acquire_epoch());
   advance_time(2s);
-  ASSERT_EQ(replies_.size(), 2);
+  EXPECT_TRUE(replies_.empty());
+  EXPECT_TRUE(query_presence());
+  ASSERT_EQ(replies_.size(), 1);
   EXPECT_EQ(replies_[0].header.epoch, worker_->get_epoch());
   send_from_phone(seal_frame());
-  advance_time(1min);
-  EXPECT_EQ(replies_.size(), 2);
+  advance_time(10s);
+  EXPECT_TRUE(query_presence());
+  EXPECT_EQ(replies_.size(), 1);
 }
 
-TEST_F(WarmRestartTest, OverloadDefersPromptOnlyUntilMessageWaits) {
+TEST_F(WarmRestartTest, OverloadDoesNotDeferThePromptOfAWaitingMessage) {
   start_worker({});
-  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  worker_->set_backlog(now_, TrafficClass::kKeepalive, true);
   advance_time(5s);
-  EXPECT_FALSE(is_reading_);
-  send_downlink_ack();
+  query_presence();
   finish_read();
   EXPECT_EQ(replies_.size(), 1);
 }

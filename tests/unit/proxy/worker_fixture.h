@@ -47,8 +47,10 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
     const TrunkMessage decoded = decode_trunk_message(message).value();
     if (const auto* report = std::get_if<PresenceReport>(&decoded)) reports_.push_back(*report);
-    if (const auto* status = std::get_if<ProxyStatus>(&decoded))
+    if (const auto* status = std::get_if<ProxyStatus>(&decoded)) {
       reported_cluster_ = status->cluster;
+      is_reported_busy_ = status->is_busy;
+    }
     if (const auto* relayed = std::get_if<RelayedFrame>(&decoded)) {
       relayed_addresses_.push_back(relayed->phone_address);
     }
@@ -125,7 +127,6 @@ class WorkerTest : public testing::Test, public WorkerOutput {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
   }
 
-  // The last key is active.
   // The last key is active, and the others are deprecated.
   void set_cluster_keys(const std::vector<ClusterKey>& keys) {
     std::vector<PurposeKeys> entries;
@@ -170,6 +171,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   std::optional<ClusterSummary> reported_cluster_;
   HintSlots hints_;
   bool is_reading_ = false;
+  bool is_reported_busy_ = false;
 };
 
 }  // namespace sigedge::proxy

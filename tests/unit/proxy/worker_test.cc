@@ -93,7 +93,7 @@ TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrNewFlows) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, created_at, random_);
     send_from_phone(seal_frame(KeepaliveFrame{}));
   };
-  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  worker_->set_backlog(now_, TrafficClass::kKeepalive, true);
   advance_time(10s);
   for (int count = 0; count < 100; ++count) open_route(kWorkerStartTime);
   EXPECT_EQ(worker_->get_statistics().flow_count, 2);
@@ -104,7 +104,7 @@ TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrNewFlows) {
   EXPECT_EQ(worker_->get_statistics().record_read_count, 512 + 3);
   open_route(kWorkerStartTime + 10s);
   EXPECT_EQ(worker_->get_statistics().flow_count, 4);
-  worker_->set_backlog(now_, InputQueue::kKeepalives, false);
+  worker_->set_backlog(now_, TrafficClass::kKeepalive, false);
   worker_->finish_deferred_loads(now_);
   EXPECT_EQ(worker_->get_statistics().flow_count, 4 + 32);
 }
@@ -422,8 +422,8 @@ TEST_F(WorkerTest, SendsPolicyAndAlternateRoutesOnRequestToValidatedPathOnly) {
   EXPECT_EQ(replies_.back().get_frame<AlternateRoutesFrame>().value().routes.entries.at(0).address,
             ipv4_address);
 
-  const std::uint32_t ipv4_digest = view_.route_planner->get_membership_digest(ipv4_address.ip);
-  send_from_phone(seal_frame(KeepaliveFrame{.membership_digest = ipv4_digest}));
+  const std::uint32_t ipv4_digest = replies_.back().get_frame<AlternateRoutesFrame>().value().routes.digest;
+  send_from_phone(seal_frame(KeepaliveFrame{.list_digest = ipv4_digest}));
   EXPECT_TRUE(replies_.back().get_frame<RoutesFrame>());
   EXPECT_FALSE(replies_.back().get_frame<KeepalivePolicyFrame>());
 }

@@ -1,4 +1,4 @@
-// P8: whatever is lost or replayed, a phone's control datagrams stay within their bound.
+// P8: whatever is lost or replayed, a phone's datagrams and connection attempts stay within their bound.
 
 #include <gtest/gtest.h>
 
@@ -9,9 +9,9 @@ namespace {
 
 constexpr int kDatagramsPerHandshake = 16;
 
-class ControlBudgetTest : public testing::Test, public FakeCluster {
+class PacketBudgetTest : public testing::Test, public FakeCluster {
  protected:
-  ControlBudgetTest() {
+  PacketBudgetTest() {
     options.proxy_addresses.pop_back();  // Discovering an unlisted proxy adds a route.
     connect_phone();
     run_for(5min);
@@ -23,7 +23,7 @@ class ControlBudgetTest : public testing::Test, public FakeCluster {
     // One interval behind `totals`, because a handshake's allowance lasts that long.
     std::vector<int> handshakes(30, handshake_count);
     for (int second = 0; second < 1200; ++second) {
-      totals.push_back(datagram_count);
+      totals.push_back(datagram_count + connection_count);
       handshakes.push_back(handshake_count);
       step();
       run_for(1s);
@@ -32,7 +32,7 @@ class ControlBudgetTest : public testing::Test, public FakeCluster {
       for (std::size_t count = 1; start + 30 * count < totals.size(); ++count) {
         ASSERT_LE(
             totals[start + 30 * count] - totals[start],
-            2.5 * count + 10 +
+            3.5 * count + 10 +
                 kDatagramsPerHandshake * (handshakes[start + 30 * count + 30] - handshakes[start]))
             << count << " intervals from " << start << " s";
       }
@@ -40,7 +40,7 @@ class ControlBudgetTest : public testing::Test, public FakeCluster {
   }
 };
 
-TEST_F(ControlBudgetTest, HoldsUnderHeavyLoss) {
+TEST_F(PacketBudgetTest, HoldsUnderHeavyLoss) {
   options.has_tcp_fallback = false;  // A change of transport would add to the bound.
   for (const int percent : {10, 30, 50}) {
     loss_percent = percent;
@@ -48,28 +48,29 @@ TEST_F(ControlBudgetTest, HoldsUnderHeavyLoss) {
   }
 }
 
-TEST_F(ControlBudgetTest, HoldsDuringAnOutage) {
+TEST_F(PacketBudgetTest, HoldsDuringAnOutage) {
   has_ipv4 = false;
   expect_bounded_rate();
 }
 
-TEST_F(ControlBudgetTest, HoldsWhileAListedProxyIsDead) {
+TEST_F(PacketBudgetTest, HoldsWhileAListedProxyIsDead) {
   proxies[0].is_running = false;
   expect_bounded_rate();
 }
 
-TEST_F(ControlBudgetTest, HoldsWithoutGateways) {
+TEST_F(PacketBudgetTest, HoldsWithoutGateways) {
   for (Proxy& proxy : proxies) proxy.has_gateway = false;
   expect_bounded_rate();
 }
 
-TEST_F(ControlBudgetTest, HoldsUnderRepeatedNotices) {
+TEST_F(PacketBudgetTest, HoldsUnderRepeatedNotices) {
   expect_bounded_rate([&] {
-    send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}, LossNoticeFrame{}});
+    send_unprompted(proxies[1], {LossNoticeFrame{}});
+    send_prompt(proxies[0]);
   });
 }
 
-TEST_F(ControlBudgetTest, OneRoundRestoresBothRoutesAfterLostPathResponses) {
+TEST_F(PacketBudgetTest, OneRoundRestoresBothRoutesAfterLostPathResponses) {
   loses_path_responses = true;
   ++mapping_number;
   run_for(45s);
@@ -78,7 +79,7 @@ TEST_F(ControlBudgetTest, OneRoundRestoresBothRoutesAfterLostPathResponses) {
   EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
 }
 
-TEST_F(ControlBudgetTest, AnswersThePromptOfEachNewEpochWhateverIsReplayed) {
+TEST_F(PacketBudgetTest, AnswersThePromptOfEachNewEpochWhateverIsReplayed) {
   restart_proxy(proxies[0]);
   send_prompt(proxies[0]);
   const Bytes captured = latest_downlink_datagram;
@@ -96,7 +97,7 @@ TEST_F(ControlBudgetTest, AnswersThePromptOfEachNewEpochWhateverIsReplayed) {
   expect_bounded_rate([&] { deliver_datagram(captured); });
 }
 
-TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
+TEST_F(PacketBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
   const Bytes captured = latest_downlink_datagram;
   for (Proxy& proxy : proxies) restart_proxy(proxy);
   run_for(1min);
@@ -106,10 +107,10 @@ TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
   EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
 }
 
-TEST_F(ControlBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsNothing) {
+TEST_F(PacketBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsNothing) {
   const auto send_list = [&](int sender_index, const std::vector<int>& indexes) {
     listed_indexes = indexes;
-    send_unprompted(proxies[sender_index], {RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+    send_unprompted(proxies[sender_index], {RoutesFrame{make_route_list(IpVersion::kIpv4)}, RoutePlanFrame{static_cast<std::uint8_t>(indexes.size())}, proxies[0].offer});
   };
   const auto run_cycle = [&] {
     send_list(1, {1, 2});
@@ -132,14 +133,16 @@ TEST_F(ControlBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsN
   for (int count = 0; count < kCycleCount; ++count) run_cycle();
   // Each cycle has the challenge of one new route.
   EXPECT_LE(datagram_count - initial_count,
-            2.5 * ((get_cluster_time() - start) / 30s) + 10 + kCycleCount);
+            3.5 * ((get_cluster_time() - start) / 30s) + 10 + kCycleCount);
 }
 
-TEST_F(ControlBudgetTest, HoldsWhileOnlyTheUnusedRouteOfTheListChanges) {
+TEST_F(PacketBudgetTest, HoldsWhileOnlyTheUnusedRouteOfTheListChanges) {
+  admitted_route_count = 2;
+  run_for(1min);
   expect_bounded_rate([&] {
     listed_indexes[2] = listed_indexes[2] == 2 ? 3 : 2;
     send_unprompted(proxies[0],
-                    {RoutesFrame{make_route_list(IpVersion::kIpv4)}, LossNoticeFrame{}});
+                    {RoutesFrame{make_route_list(IpVersion::kIpv4)}, proxies[0].offer, LossNoticeFrame{}});
   });
 }
 

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace sigedge::client {
+
+// What a packet may take from the budget. The value is the number of tokens that it must leave for
+// the start of the next round, which takes three.
+enum class Priority : std::int8_t {
+  kPeriodic = 0,  // A round's keepalive, or a silent flow's attempt while a message waits.
+  kNeeded = 3,
+  kOptional = 6,
+  kNone = INT8_MAX,
+};
+
+// A real change. The value is the number of tokens that it adds for a short time.
+enum class Change : std::uint8_t { kAnswer = 1, kRoutes = 2, kEpoch = 3, kNetwork = 16 };
+
+// One token pays for one connection attempt, or one datagram without a fragment or an
+// acknowledgement. Only time and real changes add tokens, so loss cannot raise a phone's rate (P8).
+class PacketBudget {
+ public:
+  void start_round(MonotonicTime now, Duration interval, MonotonicTime next_round_at) {
+    const double balance = std::min(kCapacity, (now - empty_at_) / (1.0 * token_period_));
+    token_period_ = std::chrono::ceil<Duration>(interval / kTokensPerInterval);
+    empty_at_ = now - std::chrono::floor<Duration>(token_period_ * balance);
+    next_round_at_ = next_round_at;
+  }
+
+  void add_change(MonotonicTime now, Change change) {
+    if (surplus_expires_at_ <= now) surplus_ = 0;
+    surplus_ = std::min(surplus_ + static_cast<int>(change), static_cast<int>(Change::kNetwork));
+    surplus_expires_at_ = now + std::min(kMaxSurplusLifetime, 3 * token_period_);
+  }
+
+  // Returns the first time from `now` at which try_spend() succeeds, or kNoDeadline if that is not
+  // before the next round.
+  [[nodiscard]] MonotonicTime get_spending_time(MonotonicTime now, Priority priority) const {
+    if (priority == Priority::kNone || now == kNoDeadline) return kNoDeadline;
+    if (has_surplus(now)) return now;
+    const MonotonicTime time = get_empty_time(now) + token_period_;
+    const bool leaves_reserve = priority == Priority::kPeriodic || time + token_period_ * static_cast<int>(priority) <= next_round_at_;
+    return leaves_reserve ? std::max(now, time) : kNoDeadline;
+  }
+
+  [[nodiscard]] bool try_spend(MonotonicTime now, Priority priority) {
+    if (get_spending_time(now, priority) > now) return false;
+    if (has_surplus(now)) {
+      --surplus_;
+    } else {
+      empty_at_ = get_empty_time(now) + token_period_;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr double kCapacity = 10;
+  static constexpr double kTokensPerInterval = 3.48;
+  static constexpr Duration kMaxSurplusLifetime = 10s;
+
+  [[nodiscard]] bool has_surplus(MonotonicTime now) const {
+    return surplus_ != 0 && now < surplus_expires_at_;
+  }
+  [[nodiscard]] MonotonicTime get_empty_time(MonotonicTime now) const {
+    return std::max(empty_at_, now - token_period_ * static_cast<int>(kCapacity));
+  }
+
+  Duration token_period_ = std::chrono::ceil<Duration>(30s / kTokensPerInterval);
+  MonotonicTime empty_at_{-24h};  // The balance was 0 then, or would have been without the capacity.
+  MonotonicTime next_round_at_ = kNoDeadline;
+  MonotonicTime surplus_expires_at_;
+  int surplus_ = 0;
+};
+
+}  // namespace sigedge::client

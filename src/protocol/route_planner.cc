@@ -1,0 +1,169 @@
+#include "protocol/route_planner.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+
+namespace sigedge {
+namespace {
+
+using Candidate = Placement::Candidate;
+using Candidates = Placement::Candidates;
+
+// Moving a route that works gains a phone nothing, so its probability is lower by this much than a
+// third route's.
+constexpr double kMoveHandicap = 0.375;
+
+bool has_zone(const Candidates& candidates, std::uint16_t zone_index) {
+  return std::ranges::count(candidates, zone_index, &Candidate::zone_index) != 0;
+}
+
+// Returns at most `target_count` of `ranked`, in different zones as far as a phone can afford that.
+// It adds one route to those that are open, or more if the phone would otherwise lack a standby.
+Candidates select_routes(const Candidates& ranked, std::size_t target_count,
+                         const RouteRequest& request) {
+  const auto is_open = [&](const Candidate& candidate) {
+    return absl::c_linear_search(request.open_ids, candidate.proxy_id);
+  };
+  Candidates kept;
+  for (const Candidate& candidate : ranked) {
+    if (is_open(candidate) && candidate.is_in_share && !has_zone(kept, candidate.zone_index)) {
+      kept.push_back(candidate);
+    }
+  }
+  const bool is_complete = kept.size() >= target_count;
+  const std::size_t required_count = std::min<std::size_t>(target_count, 2);
+  const std::size_t open_count = std::ranges::count_if(ranked, is_open);
+  std::size_t new_count = 0;
+  const auto is_admitted = [&](const Candidate& candidate, bool is_preferred) {
+    const double level = 1.0 * candidate.admission / RouteCapacity::kAllSecondRoutes;
+    if (is_preferred && !is_complete && has_zone(kept, candidate.zone_index)) return false;
+    if (open_count + new_count == 0) return true;
+    if (open_count + new_count < required_count) return request.draw < level;
+    return is_preferred && (new_count == 0 || open_count < required_count) &&
+           request.draw < level - 1 - (is_complete ? kMoveHandicap : 0);
+  };
+
+  Candidates selected;
+  for (const bool is_preferred : {true, false}) {
+    for (const Candidate& candidate : ranked) {
+      if (selected.size() >= (is_preferred ? target_count : required_count)) break;
+      const bool is_eligible =
+          is_preferred ? candidate.is_in_share && !has_zone(selected, candidate.zone_index)
+                       : std::ranges::count(selected, candidate.proxy_id, &Candidate::proxy_id) == 0;
+      if (!is_eligible || (!is_open(candidate) && !is_admitted(candidate, is_preferred))) continue;
+      new_count += is_open(candidate) ? 0 : 1;
+      selected.push_back(candidate);
+    }
+  }
+  return selected;
+}
+
+}  // namespace
+
+double compute_admission_draw(const EndpointId& endpoint, std::uint64_t round_number) {
+  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  const std::uint64_t value = compute_rendezvous_weight(endpoint, 0) + round_number * kGoldenRatio;
+  return static_cast<double>(value >> 11) * 0x1p-53;
+}
+
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
+  for (const ProxyMember& proxy : proxies) {
+    const ProxyId proxy_id = make_proxy_id(proxy.name);
+    registered_ids_.insert(proxy_id);
+    if (proxy.is_draining || proxy.addresses.empty()) continue;
+    members_[proxy_id] = proxy;
+    is_dual_stack_ |= proxy.addresses.size() > 1;
+    Bytes entries;
+    ByteWriter writer(entries);
+    for (const SocketAddress& address : proxy.addresses) {
+      write_route_list(writer, {.entries = {{proxy_id, address, proxy.epoch}}});
+    }
+    member_digests_[proxy_id] = ByteReader(compute_sha256({entries})).read_u32();
+  }
+  index_members({}, {});
+}
+
+RoutePlanner RoutePlanner::apply_reports(const std::set<ProxyId>& lost_proxies,
+                                         const std::map<ProxyId, RouteCapacity>& capacities) const {
+  RoutePlanner planner = *this;
+  planner.index_members(lost_proxies, capacities);
+  return planner;
+}
+
+void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies,
+                                 const std::map<ProxyId, RouteCapacity>& capacities) {
+  std::vector<Placement::Node> nodes;
+  has_traffic_classes_ = true;
+  for (const auto& [proxy_id, member] : members_) {
+    const auto capacity = capacities.find(proxy_id);
+    nodes.push_back({proxy_id, member.zone});
+    if (capacity != capacities.end()) {
+      nodes.back().capacity = capacity->second;
+    } else if (!lost_proxies.contains(proxy_id)) {
+      has_traffic_classes_ = false;
+    }
+  }
+  const auto first_lost = std::partition(nodes.begin(), nodes.end(), [&](const auto& node) {
+    return !lost_proxies.contains(node.proxy_id);
+  });
+  placement_ = Placement(nodes);
+  live_placement_ = Placement({nodes.begin(), first_lost});
+  lost_placement_ = Placement({first_lost, nodes.end()});
+}
+
+RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteRequest& request) const {
+  // A lost zone gets no substitute, unless the phone would be left with one route.
+  const std::size_t target_count = std::min(
+      request.max_route_count, std::max<std::size_t>(live_placement_.get_zone_count(), 2));
+  Candidates ranked = live_placement_.rank_candidates(endpoint, kRouteCount);
+  const std::span best(ranked.data(), std::min(target_count, ranked.size()));
+  const bool is_in_place = std::ranges::all_of(best, [&](const Candidate& candidate) {
+    return candidate.is_in_share && absl::c_linear_search(request.open_ids, candidate.proxy_id);
+  });
+  if (!is_in_place) ranked = live_placement_.rank_candidates(endpoint, members_.size());
+  if (!request.failed_ids.empty()) {
+    std::stable_partition(ranked.begin(), ranked.end(), [&](const Candidate& candidate) {
+      return !absl::c_linear_search(request.failed_ids, candidate.proxy_id);
+    });
+  }
+
+  RoutePlan plan;
+  const auto add_proxies = [&](const Candidates& candidates, std::size_t max_count) {
+    for (const Candidate& candidate : candidates) {
+      if (plan.proxy_ids.size() >= std::min(max_count, kRouteCount)) return;
+      if (absl::c_linear_search(plan.proxy_ids, candidate.proxy_id)) continue;
+      plan.proxy_ids.push_back(candidate.proxy_id);
+    }
+  };
+  add_proxies(select_routes(ranked, target_count, request), kRouteCount);
+  const Candidates lost = lost_placement_.rank_candidates(endpoint, kRouteCount);
+  if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
+  plan.route_count = plan.proxy_ids.size();
+  // A phone whose routes all fail then finds the first proxy that returns.
+  add_proxies(ranked, kRouteCount);
+  add_proxies(lost, kRouteCount);
+  return plan;
+}
+
+RouteList RoutePlanner::make_route_list(const RoutePlan& plan, bool is_ipv4) const {
+  RouteList routes{.digest = compute_digest(plan, is_ipv4)};
+  for (const ProxyId proxy_id : plan.proxy_ids) {
+    const ProxyMember& member = members_.at(proxy_id);
+    routes.entries.push_back({proxy_id, member.select_address(is_ipv4), member.epoch});
+  }
+  return routes;
+}
+
+std::uint32_t RoutePlanner::compute_digest(const RoutePlan& plan, bool is_ipv4) const {
+  constexpr std::uint32_t kMultiplier = 0x01000193;
+  std::uint32_t digest = is_dual_stack_ && !is_ipv4 ? 1 : 0;
+  for (const ProxyId proxy_id : plan.proxy_ids) {
+    digest = digest * kMultiplier + member_digests_.at(proxy_id);
+  }
+  return std::max(digest, 1U);
+}
+
+}  // namespace sigedge

@@ -1,0 +1,99 @@
+#include "proxy/capacity_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace sigedge::proxy {
+namespace {
+
+// A link that loses packets at a lower rate is faulty, and fewer routes would not help it.
+constexpr double kMinSaturatedRate = 200;
+constexpr double kMinLossFraction = 0.01;
+
+// The utilization to which admission fills the capacity.
+constexpr double kTargetUtilization = 0.95;
+// The share rises below the first. The other two concern open routes alone: no third route is
+// admitted above the second, and the share falls above the last.
+constexpr double kLowUtilization = 0.8;
+constexpr double kFullUtilization = 0.88;
+constexpr double kHighUtilization = 0.94;
+constexpr double kMinShare = 0.25;
+
+// Per second: a change of admission shows in the packet rate at once.
+constexpr double kLevelGain = 0.3;
+constexpr double kLevelStep = 0.25;
+constexpr double kMinProbability = 1.0 / 16;
+constexpr double kMaxLevel =
+    1 + 1.0 * RouteCapacity::kMaxAdmission / RouteCapacity::kAllSecondRoutes;
+
+// An estimate grows by a factor of e in this multiple of the time for which it was confirmed. So a
+// short disturbance is soon forgotten, and a slow link is seldom tried.
+constexpr double kMemoryFactor = 100;
+constexpr double kMaxMemoryS = 3600;
+
+}  // namespace
+
+void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) {
+  const double elapsed_s = elapsed / 1.0s;
+  const double rate = static_cast<double>(sample.packet_count) / elapsed_s;
+  const double opening_rate = static_cast<double>(sample.opening_packet_count) / elapsed_s;
+  rate_ += (rate - rate_) / 2;
+  steady_rate_ += (rate - opening_rate - steady_rate_) / 4;
+  const bool has_loss = sample.lost_segment_count >= 2 &&
+                        static_cast<double>(sample.lost_segment_count) >=
+                            kMinLossFraction * static_cast<double>(sample.segment_count);
+  const bool is_strained = (has_loss || sample.is_worker_overloaded) && rate >= kMinSaturatedRate;
+  const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
+  // A pause of the process is one sample, and must not count for its whole length.
+  const double step_s = std::min(elapsed_s, 2.0);
+  if (is_saturated) max_rate_ = std::max(rate_, rate);
+  update_estimate(step_s, is_saturated);
+
+  const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
+  const double steady_utilization = max_rate_ != 0 ? steady_rate_ / max_rate_ : 0;
+  update_share(step_s / std::max<double>(keepalive_interval_ / 1.0s, step_s), utilization, steady_utilization);
+  if (is_saturated) {
+    // Refusing more gains nothing once little is being admitted.
+    const bool is_opening = opening_rate > (1 - kTargetUtilization) * rate;
+    level_ = level_ > 2 ? 2 : level_ - (is_opening || level_ > 1 ? kLevelStep : 0);
+  } else if (!is_strained) {
+    level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0)
+                        : std::max(level_ + kLevelGain * (kTargetUtilization - utilization), 2.0);
+  }
+  level_ = std::clamp(level_, kMinProbability, steady_utilization < kFullUtilization ? kMaxLevel : 2);
+}
+
+void CapacityController::update_estimate(double step_s, bool is_saturated) {
+  if (is_saturated) {
+    saturated_rate_ = max_rate_;
+    saturated_time_s_ += step_s;
+  } else if (max_rate_ != 0) {
+    const double memory_s = std::min(kMemoryFactor * saturated_time_s_, kMaxMemoryS);
+    max_rate_ = std::max(max_rate_ * std::exp(step_s / memory_s), rate_);
+    if (max_rate_ > 2 * saturated_rate_) max_rate_ = saturated_time_s_ = 0;
+  }
+}
+
+// Phones follow a change within one round, so the load reflects an earlier share.
+void CapacityController::update_share(double interval_count, double utilization, double steady_utilization) {
+  followed_share_ += (share_ - followed_share_) * std::min(2 * interval_count, 1.0);
+  if (steady_utilization > kHighUtilization) {
+    share_ = std::clamp(followed_share_ * kFullUtilization / steady_utilization, kMinShare, share_);
+  } else if (utilization < kLowUtilization) {
+    share_ = std::min({share_ + interval_count / 2, 1.0,
+                       std::max(share_, followed_share_ * kFullUtilization / (utilization + 0.01))});
+  }
+}
+
+RouteCapacity CapacityController::get_capacity() const {
+  const double admission = std::min(level_, 1.0) + std::max(std::min(level_, kMaxLevel) - 2, 0.0);
+  return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
+          static_cast<std::uint8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes))};
+}
+
+double CapacityController::get_handshake_probability() const {
+  return std::clamp(level_ - 1, kMinProbability, 1.0);
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "protocol/route_capacity.h"
+
+namespace sigedge::proxy {
+
+// What a proxy has counted since the previous sample.
+struct LoadSample {
+  std::uint64_t packet_count = 0;  // Of those that it received and handled.
+  std::uint64_t opening_packet_count = 0;  // The part that handshakes and new routes caused.
+  // Of the TCP segments on its trunks, in both directions.
+  std::uint64_t segment_count = 0;
+  std::uint64_t lost_segment_count = 0;
+  bool is_worker_overloaded = false;
+};
+
+// Derives a proxy's RouteCapacity. Its capacity is the packet rate at which its trunks lose
+// segments or a worker falls behind, and is unknown before that. Admission fills the capacity that
+// open routes leave, and the share changes only if they alone need too much or little of it
+// (journal/1001-admission-and-shares.md). It performs no I/O and reads no clock.
+class CapacityController {
+ public:
+  static constexpr Duration kSampleInterval = 1s;
+
+  CapacityController(std::uint16_t weight, Duration keepalive_interval)
+      : weight_(weight), keepalive_interval_(keepalive_interval) {}
+
+  // `sample` covers the last `elapsed`.
+  void add_sample(Duration elapsed, const LoadSample& sample);
+
+  [[nodiscard]] RouteCapacity get_capacity() const;
+  [[nodiscard]] double get_handshake_probability() const;
+  // Returns 0 while it is unknown.
+  [[nodiscard]] double get_max_packet_rate() const { return max_rate_; }
+
+ private:
+  void update_estimate(double step_s, bool is_saturated);
+  void update_share(double interval_count, double utilization, double steady_utilization);
+
+  const std::uint16_t weight_;
+  const Duration keepalive_interval_;
+
+  // In packets per second. The first two are smoothed.
+  double rate_ = 0;
+  double steady_rate_ = 0;  // Without opening packets.
+  double max_rate_ = 0;
+  double saturated_rate_ = 0;    // The value of `max_rate_` at the latest saturation.
+  double saturated_time_s_ = 0;  // Since the capacity was last unknown.
+  bool was_strained_ = false;
+
+  double share_ = 1;
+  double followed_share_ = 1;  // That which phones have learned so far, on average.
+  // Second routes are admitted from 0 to 1, handshakes from 1 to 2, and third routes from 2.
+  double level_ = 3;
+};
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,117 @@
+// How a phone follows the cluster's plan, and what that costs.
+
+#include <gmock/gmock.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+class RoutePlanTest : public testing::Test, public FakeCluster {
+ protected:
+  void connect_until_end_of_round() {
+    connect_phone();
+    run_for(5min);
+    run_until_next_round();
+    run_for(5s);
+  }
+
+  // Returns the number of datagrams that the phone sends in `round_count` rounds.
+  int count_datagrams(int round_count) {
+    const int initial_count = datagram_count;
+    run_for(round_count * timing::compute_round_period(keepalive_policy.interval));
+    return datagram_count - initial_count;
+  }
+};
+
+TEST_F(RoutePlanTest, RoundHasThreeKeepalivesAndOneReplyFromEachProxyInTurn) {
+  connect_until_end_of_round();
+  for (Proxy& proxy : proxies) proxy.reply_count = 0;
+  EXPECT_EQ(count_datagrams(30), 90);
+  for (const int index : listed_indexes) {
+    EXPECT_EQ(proxies[index].reply_count, 10);
+    EXPECT_EQ(proxies[index].traffic_class, TrafficClass::kKeepalive);
+  }
+  EXPECT_EQ(latest_report.open_count, 3);
+}
+
+TEST_F(RoutePlanTest, LossOfAZoneLowersThePacketRateAtOnce) {
+  for (const int index : listed_indexes) {
+    connect_until_end_of_round();
+    lose_proxy(proxies[index]);
+    EXPECT_LE(count_datagrams(1), 3);
+    EXPECT_EQ(count_datagrams(10), 20);
+    EXPECT_EQ(send_message(), kRtt);
+    restart_proxy(proxies[index]);
+  }
+  EXPECT_EQ(connection_count, 1);
+}
+
+TEST_F(RoutePlanTest, ReplacementOfALostProxyCostsTwoDatagrams) {
+  connect_until_end_of_round();
+  lose_proxy(proxies[0]);
+  listed_indexes = {3, 1, 2};
+  EXPECT_LE(count_datagrams(1), 3 + 2);
+  EXPECT_TRUE(can_reach_phone(proxies[3]));
+  EXPECT_EQ(count_datagrams(10), 30);
+}
+
+TEST_F(RoutePlanTest, OpensAThirdRouteOnlyWhenItIsAdmitted) {
+  admitted_route_count = 2;
+  connect_until_end_of_round();
+  EXPECT_EQ(proxies[2].keepalive_count, 0);
+  admitted_route_count = 3;
+  run_until([&] { return proxies[2].keepalive_count != 0; });
+  EXPECT_EQ(proxies[2].traffic_class, TrafficClass::kNewRoute);
+  EXPECT_LE(run_until([&] { return can_reach_phone(proxies[2]); }), kRtt);
+}
+
+TEST_F(RoutePlanTest, ClosesARouteThatIsNoLongerPlanned) {
+  connect_until_end_of_round();
+  admitted_route_count = 2;
+  EXPECT_LE(count_datagrams(1), 4);
+  EXPECT_FALSE(can_reach_phone(proxies[2]));
+  EXPECT_EQ(count_datagrams(10), 20);
+}
+
+TEST_F(RoutePlanTest, KeepsItsOldRoutesWhileThePlannedOnesDoNotWork) {
+  listed_indexes = {0, 1};
+  connect_until_end_of_round();
+  proxies[2].is_running = proxies[3].is_running = false;
+  listed_indexes = {2, 3};
+  run_for(5min);
+  EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
+  EXPECT_EQ(send_message(), kRtt);
+}
+
+TEST_F(RoutePlanTest, ReportsAProxyThatOnlyItCannotReachAndGetsAnother) {
+  listed_indexes = {0, 1, 2, 3};
+  connect_until_end_of_round();
+  proxies[1].is_running = false;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[3]); }), 5 * 30s);
+  EXPECT_THAT(std::span(latest_report.proxy_ids).subspan(latest_report.open_count), testing::ElementsAre(proxies[1].id));
+  proxies[1].is_running = true;
+  EXPECT_LT(run_until([&] { return !can_reach_phone(proxies[3]); }, 1h), 7min);
+  EXPECT_TRUE(can_reach_phone(proxies[1]));
+}
+
+TEST_F(RoutePlanTest, LostRepliesAddNoDatagrams) {
+  connect_until_end_of_round();
+  max_downlink_size = 0;
+  EXPECT_LE(count_datagrams(20), 70);
+}
+
+TEST_F(RoutePlanTest, KeepsTwoRoutesAndOrdinaryDatagramsWithProxiesOfThePreviousRelease) {
+  has_planner = false;
+  connect_until_end_of_round();
+  EXPECT_EQ(count_datagrams(10), 20);
+  EXPECT_EQ(proxies[2].keepalive_count, 0);
+  lose_proxy(proxies[0]);
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[2]); }), 32s);
+  has_planner = true;
+  restart_proxy(proxies[0]);
+  EXPECT_LT(run_until([&] { return get_status().answering_route_count == 3; }), 32s);
+}
+
+}  // namespace
+}  // namespace sigedge::client

@@ -1,0 +1,190 @@
+// The production controller and planner in a closed loop, with links that drop their excess.
+
+#include "proxy/capacity_controller.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/frames.h"
+#include "protocol/route_planner.h"
+#include "simulator/seeded_random.h"
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr int kProxyCount = 9;
+constexpr int kPhoneCount = 90'000;
+constexpr int kRoundS = 30;
+// Of one proxy's trunks and messages.
+constexpr double kOtherPacketRate = 280;
+
+class CapacityTest : public testing::Test {
+ protected:
+  struct Proxy {
+    ProxyId id{};
+    double link_rate = 2000;
+    std::optional<CapacityController> controller;  // Unless it is down.
+    double delivered_fraction = 1;
+    double packet_count = 0;
+    double opening_packet_count = 0;
+    int saturated_s = 0;
+  };
+  struct Phone {
+    EndpointId endpoint;
+    ProxyIdList routes;
+  };
+
+  CapacityTest() {
+    std::vector<ProxyMember> members;
+    for (int index = 0; index < kProxyCount; ++index) {
+      members.push_back({fmt::format("proxy:{}", index), std::to_string(index % 3), {{}}});
+      proxies_.push_back({make_proxy_id(members.back().name)});
+      start_proxy(index);
+    }
+    membership_.emplace(members);
+    for (int count = 0; count < kPhoneCount; ++count) {
+      const EndpointId endpoint{random_.generate_array<EndpointId::kSize>()};
+      const RoutePlan plan = membership_->plan_routes(endpoint);
+      phones_.push_back({endpoint, {plan.proxy_ids.begin(), plan.proxy_ids.end()}});
+    }
+  }
+
+  void start_proxy(int index) { proxies_[index].controller.emplace(RouteCapacity::kDefaultWeight, 30s); }
+  void kill_proxy(int index) {
+    proxies_[index].controller.reset();
+    for (Phone& phone : phones_) {
+      phone.routes.erase(std::remove(phone.routes.begin(), phone.routes.end(), proxies_[index].id), phone.routes.end());
+    }
+  }
+
+  [[nodiscard]] int count_phones_with_fewer_routes(std::size_t route_count) const {
+    return absl::c_count_if(phones_, [&](const Phone& phone) { return phone.routes.size() < route_count; });
+  }
+
+  void run_for(int duration_s) {
+    for (const int end_s = time_s_ + duration_s; time_s_ < end_s; ++time_s_) {
+      std::set<ProxyId> lost_ids;
+      std::map<ProxyId, RouteCapacity> capacities;
+      for (const Proxy& proxy : proxies_) {
+        if (proxy.controller) capacities[proxy.id] = proxy.controller->get_capacity();
+        if (!proxy.controller) lost_ids.insert(proxy.id);
+      }
+      const RoutePlanner planner = membership_->apply_reports(lost_ids, capacities);
+      for (int index = time_s_ % kRoundS; index < kPhoneCount; index += kRoundS) run_round(planner, phones_[index]);
+      for (Proxy& proxy : proxies_) sample_load(proxy, kProxyCount - lost_ids.size());
+    }
+  }
+
+  std::deque<Proxy> proxies_;
+  int opened_count_ = 0;
+
+ private:
+  // Returns whether the packet arrives.
+  bool send_packet(ProxyId proxy_id, double opening_packet_count = 0) {
+    Proxy& proxy = *std::ranges::find(proxies_, proxy_id, &Proxy::id);
+    proxy.packet_count += std::max(opening_packet_count, 1.0);
+    proxy.opening_packet_count += opening_packet_count;
+    return static_cast<double>(random_.generate_u64() % 1000) < 1000 * proxy.delivered_fraction;
+  }
+
+  void run_round(const RoutePlanner& planner, Phone& phone) {
+    const ProxyIdList previous = phone.routes;
+    bool has_reply = previous.empty();
+    for (const ProxyId proxy_id : previous) has_reply |= send_packet(proxy_id);
+    if (!has_reply) return;
+    const RoutePlan plan = planner.plan_routes(
+        phone.endpoint, {.open_ids = previous, .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS)});
+    phone.routes.clear();
+    for (const ProxyId proxy_id : std::span(plan.proxy_ids).first(plan.route_count)) {
+      const bool is_open = absl::c_linear_search(previous, proxy_id);
+      opened_count_ += is_open ? 0 : 1;
+      // The keepalive, and then the store's reply and the challenge's answer.
+      if (is_open || (send_packet(proxy_id) && send_packet(proxy_id, 2))) phone.routes.push_back(proxy_id);
+    }
+  }
+
+  void sample_load(Proxy& proxy, std::size_t live_count) {
+    const double offered_count = std::exchange(proxy.packet_count, 0) + kOtherPacketRate * kProxyCount / static_cast<double>(live_count);
+    const double opening_packet_count = std::exchange(proxy.opening_packet_count, 0);
+    if (!proxy.controller) return;
+    proxy.delivered_fraction = std::min(proxy.link_rate / offered_count, 1.0);
+    if (proxy.delivered_fraction < 0.98) ++proxy.saturated_s;
+    constexpr int kSegmentCount = 200;
+    const auto scale_count = [](double count, double fraction) { return static_cast<std::uint64_t>(count * fraction); };
+    proxy.controller->add_sample(1s, {scale_count(offered_count, proxy.delivered_fraction),
+                                      scale_count(opening_packet_count, proxy.delivered_fraction), kSegmentCount,
+                                      scale_count(kSegmentCount, 1 - proxy.delivered_fraction)});
+  }
+
+  simulator::SeededRandom random_{1};
+  std::optional<RoutePlanner> membership_;
+  std::vector<Phone> phones_;
+  int time_s_ = 0;
+};
+
+TEST_F(CapacityTest, SlowLinksGiveUpRoutesAndThenRest) {
+  proxies_[4].link_rate = proxies_[8].link_rate = 900;
+  run_for(6 * kRoundS);
+  EXPECT_LT(count_phones_with_fewer_routes(3), kPhoneCount / 1000);
+  const int opened_count = std::exchange(opened_count_, 0);
+  const int saturated_s = proxies_[4].saturated_s;
+  run_for(20 * kRoundS);
+  EXPECT_LT(opened_count_, opened_count / 2);
+  EXPECT_LT(proxies_[4].saturated_s - saturated_s, kRoundS / 2);
+}
+
+TEST_F(CapacityTest, ShareRecoversWithTheLink) {
+  proxies_[4].link_rate = 900;
+  run_for(4 * kRoundS);
+  EXPECT_LT(proxies_[4].controller->get_capacity().share, RouteCapacity::kFullShare * 3 / 4);
+  proxies_[4].link_rate = 2000;
+  run_for(100 * kRoundS);
+  EXPECT_EQ(proxies_[4].controller->get_capacity(), RouteCapacity{});
+}
+
+TEST_F(CapacityTest, SecondRoutesComeFirstAndThirdOnesReturnWithTheZone) {
+  run_for(35);
+  proxies_[4].link_rate = proxies_[8].link_rate = 900;
+  run_for(30);
+  kill_proxy(1);
+  run_for(40);
+  start_proxy(1);
+  run_for(55);
+  for (const int index : {0, 3, 6}) kill_proxy(index);
+  run_for(70);
+  EXPECT_LT(count_phones_with_fewer_routes(2), kPhoneCount / 100);
+  for (const int index : {0, 3, 6}) start_proxy(index);
+  run_for(180);
+  EXPECT_LT(count_phones_with_fewer_routes(3), kPhoneCount / 1000);
+}
+
+TEST(CapacityControllerTest, IgnoresOneSecondOfLossAndTheLossOfAnIdleProxy) {
+  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+  for (int second = 0; second < 60; ++second) {
+    controller.add_sample(1s, {.packet_count = 10'000, .segment_count = 100, .lost_segment_count = second % 2 * 50U});
+  }
+  for (int second = 0; second < 60; ++second) {
+    controller.add_sample(1s, {.packet_count = 100, .segment_count = 100, .lost_segment_count = 50});
+  }
+  EXPECT_EQ(controller.get_capacity(), RouteCapacity{});
+}
+
+TEST(CapacityControllerTest, HandshakeStormClosesThirdRoutesThenHandshakesAndKeepsTheShare) {
+  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+  const LoadSample storm{10'000, 4000, 100, 20};
+  for (int second = 0; second < 2; ++second) controller.add_sample(1s, storm);
+  EXPECT_EQ(controller.get_capacity().admission, RouteCapacity::kAllSecondRoutes);
+  EXPECT_EQ(controller.get_handshake_probability(), 1);
+  for (int second = 0; second < 4; ++second) controller.add_sample(1s, storm);
+  EXPECT_EQ(controller.get_capacity().admission, RouteCapacity::kAllSecondRoutes);
+  EXPECT_LT(controller.get_handshake_probability(), 0.1);
+  for (int second = 0; second < 60; ++second) controller.add_sample(1s, storm);
+  EXPECT_LT(controller.get_capacity().admission, RouteCapacity::kAllSecondRoutes / 4);
+  EXPECT_EQ(controller.get_capacity().share, RouteCapacity::kFullShare);
+}
+
+}  // namespace
+}  // namespace sigedge::proxy
