@@ -9,10 +9,11 @@ from harness.processes import SIGEDGE
 from harness.releases import PHONE_EXECUTABLES, RELEASED_SIGEDGE, require_release
 from promise_audit import network_faults as faults
 from promise_audit.network_recorder import NetworkCase, audit_case
-from promise_audit.record import CRASH_REPAIR_S, Effect
+from promise_audit.record import Effect
 
 # It stands for the documented minute, since no call of the audit rings that long.
 MAINTENANCE_S = 15
+MIXED_TRAFFIC_S = 5
 
 pytestmark = [
     pytest.mark.slow,
@@ -46,7 +47,7 @@ def upgrade_edge_nodes(deployment, injector, names):
             node.command[node.command.index(str(RELEASED_SIGEDGE))] = str(SIGEDGE)
             node.restart()
             deployment.wait_until_healthy()
-        time.sleep(CRASH_REPAIR_S)  # Each mix of versions carries traffic.
+        time.sleep(MIXED_TRAFFIC_S)  # Each mix of versions carries traffic.
 
 
 def upgrade_core_nodes(deployment, injector):
@@ -61,7 +62,7 @@ def upgrade_core_nodes(deployment, injector):
             core.node.stop()
             core.restart(wait=False)
             deployment.wait_until_healthy()
-        time.sleep(CRASH_REPAIR_S)
+        time.sleep(MIXED_TRAFFIC_S)
 
 
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])

@@ -3,11 +3,14 @@
 Usage: scripts/test -m slow -rP -n "$(nproc)" tests/integration/test_network_audit.py
 """
 
+import dataclasses
+
 import pytest
 
 from promise_audit import network_faults as faults
 from promise_audit.network_faults import Direction
 from promise_audit.network_recorder import NetworkCase, audit_case
+from promise_audit.record import THIRD_ROUTE_S
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("disable_garbage_collection")]
 
@@ -38,6 +41,28 @@ GATEWAY_FAULTS = {
     "without-proxies": faults.make_gateway_isolation("proxy"),
     "without-core": faults.make_gateway_isolation("core"),
 }
+# Proxy i is in zone i % 3.
+PROXY_CASES = {
+    "kill-two-of-3": NetworkCase(faults.make_proxy_fault("kill", 0, 1)),
+    "kill-two-of-9": NetworkCase(faults.make_proxy_fault("kill", 0, 1), 9),
+    "pause-two-of-6": NetworkCase(faults.make_proxy_fault("pause", 1, 2), 6),
+    "isolate-two-of-6": NetworkCase(faults.make_proxy_fault("isolate", 0, 2), 6),
+    "kill-zone-and-proxy": NetworkCase(faults.make_proxy_fault("kill", 0, 3, 4), 6),
+    "drains": NetworkCase(faults.drain_proxies),
+    "heavy-loss": NetworkCase(faults.make_proxy_fault("kill", 0), 6, loss_probability=0.03),
+    "radio-gaps": NetworkCase(faults.make_proxy_fault("kill", 0), 6, has_radio_gaps=True),
+    "kill-two-on-tcp": NetworkCase(faults.make_proxy_fault("kill", 0, 1), 6, blocks_udp=True),
+    "pause-two-on-tcp": NetworkCase(faults.make_proxy_fault("pause", 0, 1), 6, blocks_udp=True),
+    "rebinding": NetworkCase(faults.run_no_fault, change_access=faults.rebind_nats),
+    "network-changes": NetworkCase(faults.run_no_fault, change_access=faults.change_networks),
+    "small-mtu": NetworkCase(faults.run_no_fault, change_access=faults.shrink_mtu),
+}
+
+
+@pytest.mark.parametrize("name", PROXY_CASES)
+def test_routes_recover_from_proxy_faults_and_access_changes(run_path, name):
+    case = dataclasses.replace(PROXY_CASES[name], checked_after_fault_s=THIRD_ROUTE_S)
+    audit_case(case, run_path)
 
 
 @pytest.mark.parametrize("direction", Direction)

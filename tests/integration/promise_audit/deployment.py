@@ -102,6 +102,13 @@ class Deployment(contextlib.ExitStack):
         )
         self._router.run_commands(f"nft flush chain ip cuts forward{rules}")
 
+    def cut_phones(self, names: Iterable[str]) -> None:
+        """Also drop what these nodes send to phones, until the next `cut_links`."""
+        self._router.run_commands(*(
+            f"nft add rule ip cuts forward ip saddr {get_host_ip(name)} oifname access drop"
+            for name in names
+        ))
+
     def _connect_hosts(self) -> None:
         self._router = self.enter_context(contextlib.closing(NetworkNamespace()))
         self.enter_context(self._router.enter_thread())

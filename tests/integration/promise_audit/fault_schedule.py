@@ -11,14 +11,13 @@ from harness.node import Node
 from promise_audit.fault_injector import FaultInjector
 from promise_audit.probes import flood_handshakes
 from promise_audit.record import (
-    CRASH_REPAIR_S, ISOLATION_REPAIR_S, MAX_DELAY_S, SILENT_REPAIR_S, SLOW_REPAIR_S, CatchUp,
-    Effect, Record, StoreGrowth,
+    MAX_DELAY_S, SECOND_ROUTE_S, THIRD_ROUTE_S, CatchUp, Effect, Record, StoreGrowth,
 )
 from promise_audit.store_files import contains_flow_id, find_record_size, read_store_files
 
 # Exceeds MAX_DELAY_S, so that a message that waits for the node's recovery is late.
 FAULT_DURATION_S = MAX_DELAY_S + 1
-# Two of them are less than a third, so P2's short repair times apply.
+FAULT_GAP_S = 5
 PROXY_COUNT = 7
 
 
@@ -37,7 +36,7 @@ class FaultSchedule:
         self._injector = FaultInjector(cluster.nodes, record)
 
     def run_faults(self) -> None:
-        time.sleep(CRASH_REPAIR_S)
+        time.sleep(SECOND_ROUTE_S)
         snapshot_directory = self._cluster.directory / "store-snapshot"
         with self._injector.pause_nodes(["store:2"]):
             shutil.copytree(get_data_directory(self._cluster.stores[2]), snapshot_directory)
@@ -56,52 +55,61 @@ class FaultSchedule:
         self._injector.record_exits(list(self._cluster.nodes))
 
     def _fail_proxies(self) -> None:
-        # The second proxy of each pair fails as soon as P2 requires the routes to be repaired.
-        # Nothing is sent to the idle phones before then.
-        with self._injector.kill_nodes(["proxy:0"]):
-            time.sleep(CRASH_REPAIR_S)
-            self._hold_faults(self._injector.kill_nodes(["proxy:1"]), gap_s=0)
-        time.sleep(CRASH_REPAIR_S)
-        with self._injector.pause_nodes(["proxy:2"], Effect.FENCING):
-            time.sleep(SILENT_REPAIR_S)
-            self._hold_faults(self._injector.pause_nodes(["proxy:3"], Effect.FENCING), gap_s=0)
-        time.sleep(CRASH_REPAIR_S)
-        # The proxy still receives from phones, and its trunks stay live.
+        # Two proxies fail together. A third fails as soon as P2 requires a second route, and
+        # nothing is sent to the idle phones before then.
+        with self._injector.kill_nodes(["proxy:0", "proxy:1"]):
+            time.sleep(SECOND_ROUTE_S)
+            self._hold_faults(self._injector.kill_nodes(["proxy:2"]), gap_s=0)
+        self._wait_for_routes(THIRD_ROUTE_S)
+        with self._injector.pause_nodes(["proxy:2", "proxy:3"], Effect.FENCING):
+            time.sleep(SECOND_ROUTE_S)
+            self._hold_faults(self._injector.pause_nodes(["proxy:4"], Effect.FENCING), gap_s=0)
+        self._wait_for_routes(THIRD_ROUTE_S)
+        # The first proxy still receives from phones, and its trunks stay live.
         port = self._cluster.nodes["proxy:4"].address.port
-        with self._injector.isolate_nodes(["proxy:4"], [f"udp sport {port}", f"tcp sport {port}"]):
-            time.sleep(ISOLATION_REPAIR_S)
-            self._hold_faults(self._injector.kill_nodes(["proxy:5"]), gap_s=0)
-        time.sleep(CRASH_REPAIR_S)
+        self._hold_faults(
+            self._injector.isolate_nodes(["proxy:4"], [f"udp sport {port}", f"tcp sport {port}"]),
+            self._injector.kill_nodes(["proxy:5"]),
+        )
+        self._wait_for_routes(SECOND_ROUTE_S)
         # Too short for fencing: the proxy forwards copies that a standby has already delivered.
         self._hold_faults(self._injector.pause_nodes(["proxy:0"]), duration_s=1)
-        # The first proxy is back with its address hints before the repair time.
+        # The first proxy is back with its address hints before any route is replaced.
         with self._injector.kill_nodes(["proxy:6"]):
             pass
         self._hold_faults(self._injector.kill_nodes(["proxy:1"]))
 
     def _fail_stores(self, snapshot_directory: Path) -> None:
-        zone = ["proxy:0", "proxy:3", "proxy:6", "store:0", "control:0", "gateway:0"]
-        repair_deadline = time.monotonic() + SLOW_REPAIR_S
-        self._hold_faults(self._injector.kill_nodes(zone, Effect.GATEWAY_FAILURE))
         self._replace_disk("store:1")
         self._replace_disk("store:2", snapshot_directory)
-        time.sleep(max(0, repair_deadline - time.monotonic()))
+        self._wait_for_routes(THIRD_ROUTE_S)
+        zone = ["proxy:0", "proxy:3", "proxy:6", "store:0", "control:0", "gateway:0"]
+        self._hold_faults(self._injector.kill_nodes([*zone, "proxy:1"], Effect.GATEWAY_FAILURE))
+        self._wait_for_routes(SECOND_ROUTE_S)
         with self._injector.kill_nodes(["proxy:2"]):
             self._on_fault()
             self._replace_disk("store:2", snapshot_directory, pauses_peers=True)
-        time.sleep(CRASH_REPAIR_S)
 
     def _fail_control_plane(self) -> None:
+        self._wait_for_routes(SECOND_ROUTE_S)
         with self._injector.kill_nodes(["control:0", "control:1", "control:2"]):
             with self._injector.kill_nodes(["proxy:4"]):
-                time.sleep(CRASH_REPAIR_S)
+                time.sleep(SECOND_ROUTE_S)
                 self._hold_faults(self._injector.pause_nodes(["proxy:0"], Effect.FENCING), gap_s=0)
             self._on_fault()
             time.sleep(MAX_DELAY_S)
-        time.sleep(CRASH_REPAIR_S)
+        time.sleep(FAULT_GAP_S)
+
+    def _wait_for_routes(self, duration_s: float) -> None:
+        """Sleep until `duration_s` after the end of the latest fault of a proxy."""
+        end_time = max(
+            fault.end_time for fault in self._record.faults if "proxy:" in fault.description
+        )
+        time.sleep(max(0, end_time + duration_s - time.monotonic()))
 
     def _fail_gateways(self) -> None:
         self._hold_faults(self._injector.kill_nodes(["gateway:0"], Effect.GATEWAY_FAILURE))
+        self._wait_for_routes(SECOND_ROUTE_S)
         self._hold_faults(
             self._injector.pause_nodes(["gateway:1"], Effect.GATEWAY_FAILURE, Effect.FENCING),
             self._injector.kill_nodes(["proxy:1"]),
@@ -128,7 +136,7 @@ class FaultSchedule:
         self,
         *faults: contextlib.AbstractContextManager[object],
         duration_s: float = FAULT_DURATION_S,
-        gap_s: float = CRASH_REPAIR_S,
+        gap_s: float = FAULT_GAP_S,
     ) -> None:
         with contextlib.ExitStack() as active_faults:
             for fault in faults:

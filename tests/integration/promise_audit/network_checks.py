@@ -2,7 +2,6 @@
 
 import bisect
 import collections
-import dataclasses
 import math
 from collections.abc import Callable, Iterator
 
@@ -13,9 +12,14 @@ from promise_audit.call_record import (
     CARRIER_URI, INITIAL_CSEQ, Call, Execution, Outcome, Transaction,
 )
 from promise_audit.checks import check_exits
-from promise_audit.deployment import get_host_ip
-from promise_audit.network_record import AccessRecord, NetworkRecord
+from promise_audit.network_record import (
+    MTU_PROBE_SIZE, ORDINARY_UPLINK_TYPE, AccessChange, AccessRecord, NetworkRecord,
+)
 from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
+from promise_audit.route_checks import (
+    check_second_route, check_surviving_routes, check_third_route, compute_longest_shortage,
+    count_routes, get_expected_route_count, list_proxy_outages,
+)
 
 NetworkCheck = Callable[[NetworkRecord], Iterator[str]]
 
@@ -25,19 +29,24 @@ SILENT_FAULTS = (Effect.ZONE_CUT, Effect.LINK_CUT, Effect.SILENT_GATEWAY)
 # Every other Sigedge-Reason says that the request was not sent.
 UNCERTAIN_REASONS = ("", "timeout", "phone-silent")
 
-# P8, and the constants that docs/protocol.md states for a new flow, route and epoch.
-CONTROL_DATAGRAMS_PER_INTERVAL = 2.5
+# P8, and the constants that docs/guarantees.md states for each real change.
+CONTROL_PACKETS_PER_INTERVAL = 3.5
 CONTROL_BURST = 10
 NEW_FLOW_CREDIT = 16
-NEW_ROUTE_CREDIT = 4
+ROUTE_LIST_CREDIT = 2
 NEW_EPOCH_CREDIT = 3
+CHALLENGE_CREDIT = 3
+CONNECTION_CREDIT = 3
+ROUTE_COUNT = 3
+ACCESS_CHANGE_CREDITS = {
+    AccessChange.REBINDING: ROUTE_COUNT * CHALLENGE_CREDIT,
+    AccessChange.NETWORK: NEW_FLOW_CREDIT,
+    AccessChange.TRANSPORT: ROUTE_COUNT * (CHALLENGE_CREDIT + CONNECTION_CREDIT),
+}
 MAX_NOTICES_PER_CAUSE = 5
 # Datagram sizes that follow from the frames of docs/protocol.md.
 UPLINK_ACK_SIZE = 80
-MAX_KEEPALIVE_SIZE = 90
-CLOSE_SIZE = 56
-PATH_RESPONSE_SIZES = (83, 90)
-MTU_PROBE_SIZE = 1200
+MIN_SIP_FRAGMENT_SIZE = 200  # Of a message's only fragment.
 MIN_FULL_FRAGMENT_SIZE = 1186
 MAX_NOTICE_SIZE = 300
 LOSS_NOTICE_SIZE = 64
@@ -50,6 +59,21 @@ def overlaps_recovery(
     return any(
         start_time < fault.start_time + RECOVERY_S and fault.start_time <= end_time
         for fault in record.get_faults(*effects)
+    )
+
+
+def is_party_rebound(record: NetworkRecord, call: Call, start_time: float, end_time: float) -> bool:
+    """P2: a rebound phone is unreachable until it sends, at the latest with its next keepalive."""
+    return any(
+        change == AccessChange.REBINDING
+        and start_time < time + KEEPALIVE_INTERVAL_S
+        and time <= end_time
+        and not any(
+            time < packet.time < start_time and not (packet.is_downlink or packet.is_dropped)
+            for packet in record.links[uri].packets
+        )
+        for uri in {call.caller, call.callee} - {CARRIER_URI}
+        for time, change in record.links[uri].changes
     )
 
 
@@ -66,6 +90,8 @@ def list_unexcused_failures(record: NetworkRecord) -> list[Transaction]:
 
     def is_exempt(entry: Transaction) -> bool:
         call = calls[entry.call_id]
+        if is_party_rebound(record, call, entry.start_time, entry.end_time):
+            return True
         if not entry.cseq.startswith("1 "):  # The call is established.
             # A transaction in progress on a core node fails with that node or its zone.
             return overlaps_recovery(
@@ -89,8 +115,8 @@ def list_repeated_executions(record: NetworkRecord) -> list[Execution]:
 
 
 def list_control_times(link: AccessRecord) -> list[float]:
-    """Return when the phone sent a datagram other than a fragment or an acknowledgement."""
-    times = []
+    """Return when the phone sent a packet that P8 counts."""
+    times = [connection.start_time for connection in link.connections]
     previous_sizes: dict[str, int] = collections.defaultdict(int)
     for packet in link.packets:
         size = packet.size
@@ -99,31 +125,35 @@ def list_control_times(link: AccessRecord) -> list[float]:
         # The last fragment of a message can have any size.
         is_fragment = MIN_FULL_FRAGMENT_SIZE <= previous_sizes[packet.proxy_ip] < MTU_PROBE_SIZE
         is_fragment &= size > UPLINK_ACK_SIZE
+        is_fragment |= MIN_SIP_FRAGMENT_SIZE <= size < MTU_PROBE_SIZE
         previous_sizes[packet.proxy_ip] = size
-        is_small = size <= MAX_KEEPALIVE_SIZE and size != UPLINK_ACK_SIZE and not is_fragment
-        if is_small or size == MTU_PROBE_SIZE:
+        if packet.type != ORDINARY_UPLINK_TYPE or not (is_fragment or size == UPLINK_ACK_SIZE):
             times.append(packet.time)
-    return times
+    return sorted(times)
+
+
+def list_credits(record: NetworkRecord, link: AccessRecord) -> list[tuple[float, int]]:
+    """Return the time and constant of each change that the audit has caused. Loss adds none."""
+    credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
+    credits += [(time, ACCESS_CHANGE_CREDITS[change]) for time, change in link.changes]
+    contacted_ips = {packet.proxy_ip for packet in link.packets}
+    for (start_time, end_time), failed_ips in list_proxy_outages(record):
+        for _ in failed_ips & contacted_ips:
+            credits.append((start_time, ROUTE_LIST_CREDIT + CHALLENGE_CREDIT))
+            credits.append((end_time, ROUTE_LIST_CREDIT + CHALLENGE_CREDIT + NEW_EPOCH_CREDIT))
+    return credits
 
 
 def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[float, float, float]:
     """Return the largest excess over P8's bound in any period, and that period's start and end."""
-    credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
-    for fault in record.get_faults(Effect.ZONE_CUT, Effect.PROXY_FAILURE):
-        failed_ips = {get_host_ip(name) for name in fault.node_names}
-        if not any(packet.proxy_ip in failed_ips for packet in link.packets):
-            continue
-        # A zone's cut changes both the listed proxies and a route's minority flag.
-        route_credit = NEW_ROUTE_CREDIT * (2 if Effect.ZONE_CUT in fault.effects else 1)
-        credits.append((fault.start_time, route_credit))
-        credits.append((fault.end_time, route_credit + NEW_EPOCH_CREDIT))
+    credits = list_credits(record, link)
     times = list_control_times(link)
     periods = []
     for index, start_time in enumerate(times):
         for count in range(1, 2 + int((times[-1] - start_time) / KEEPALIVE_INTERVAL_S)):
             end_time = start_time + count * KEEPALIVE_INTERVAL_S
             # An idle phone can learn of a change one interval late.
-            limit = CONTROL_DATAGRAMS_PER_INTERVAL * count + CONTROL_BURST + sum(
+            limit = CONTROL_PACKETS_PER_INTERVAL * count + CONTROL_BURST + sum(
                 credit
                 for change_time, credit in credits
                 if start_time - KEEPALIVE_INTERVAL_S <= change_time < end_time
@@ -131,36 +161,6 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
             excess = bisect.bisect_left(times, end_time) - index - limit
             periods.append((excess, start_time, end_time))
     return max(periods)
-
-
-def remove_unbudgeted_datagrams(link: AccessRecord) -> AccessRecord:
-    """Omit each route's final CLOSE, and the first answer on each new route or transport."""
-    uplink_packets = [packet for packet in link.packets if not packet.is_downlink]
-    open_ips = {packet.proxy_ip for packet in uplink_packets}
-    while uplink_packets and uplink_packets[-1].size == CLOSE_SIZE:
-        if uplink_packets[-1].proxy_ip not in open_ips:
-            break
-        open_ips.remove(uplink_packets.pop().proxy_ip)
-    packets = []
-    is_tcp_by_proxy: dict[str, bool] = {}  # Of the latest answer on an open route.
-    for packet in uplink_packets:
-        if packet.size == CLOSE_SIZE:
-            is_tcp_by_proxy.pop(packet.proxy_ip, None)
-        if packet.size in PATH_RESPONSE_SIZES:
-            if is_tcp_by_proxy.get(packet.proxy_ip) != packet.is_tcp:
-                is_tcp_by_proxy[packet.proxy_ip] = packet.is_tcp
-                # An acknowledgement's size keeps the classification of its neighbours.
-                packet = packet._replace(size=UPLINK_ACK_SIZE)
-        packets.append(packet)
-    return dataclasses.replace(link, packets=packets)
-
-
-def has_only_unbudgeted_excess(record: NetworkRecord) -> bool:
-    """Return whether check_control_rate fails, but not after remove_unbudgeted_datagrams."""
-    links = {uri: remove_unbudgeted_datagrams(link) for uri, link in record.links.items()}
-    return any(check_control_rate(record)) and not any(
-        check_control_rate(dataclasses.replace(record, links=links))
-    )
 
 
 def precedes_large_fragment(link: AccessRecord, index: int) -> bool:
@@ -190,6 +190,8 @@ def count_notices(record: NetworkRecord) -> collections.Counter[tuple[str, str]]
         for index, packet in enumerate(link.packets):
             if not packet.is_downlink:
                 reply_deadlines[packet.proxy_ip] = packet.time + link.rtt_s + MAX_REPLY_DELAY_S
+            elif packet.is_tcp:  # A retransmitted segment delays its reply.
+                continue
             elif packet.size > MAX_NOTICE_SIZE or packet.time <= reply_deadlines[packet.proxy_ip]:
                 continue
             elif packet.size == LOSS_NOTICE_SIZE:
@@ -217,14 +219,15 @@ def check_ring_delay(record: NetworkRecord) -> Iterator[str]:
             and call.call_id not in failed_ids
             and not overlaps_recovery(record, *interval, *SILENT_FAULTS)
             and not overlaps_gap(record, call, *interval)
+            and not is_party_rebound(record, call, *interval)
         ):
             yield f"{call} rang after {delay_s:.2f} s, expected at most {MAX_DELAY_S}"
 
 
 def check_phone_executions(record: NetworkRecord) -> Iterator[str]:
-    """P5: an application gets a request at most once, unless its library is 0.2.0 or older."""
+    """P5: an application gets a request at most once."""
     for entry in list_repeated_executions(record):
-        if entry.receiver not in (CARRIER_URI, *record.released_libraries):
+        if entry.receiver != CARRIER_URI:
             yield f"{entry} repeats a request"
 
 
@@ -275,11 +278,17 @@ def check_network_coverage(record: NetworkRecord) -> Iterator[str]:
         yield f"invalid run: a call has lag_s={lag_s:.2f}, expected at most {MAX_SEND_LAG_S}"
     packets = [packet for link in record.links.values() for packet in link.packets]
     receivers = collections.Counter(entry.receiver for entry in record.executions)
+    complete_count = sum(
+        count >= get_expected_route_count(record, uri)
+        for uri, count in count_routes(record, record.faults[0].start_time).items()
+    )
+    udp_count = sum(not packet.is_tcp for packet in packets)
     for name, count, min_count in (
+        ("phones with all routes before the fault", complete_count, len(record.links) * 9 // 10),
         ("calls", len(record.calls), 1000),
         ("executions at the carrier", receivers[CARRIER_URI], 500),
         ("acknowledgements", len(record.acknowledged_ids), 2000),
-        ("dropped packets", sum(packet.is_dropped for packet in packets), len(packets) // 125),
+        ("dropped packets", sum(packet.is_dropped for packet in packets), udp_count // 125),
     ):
         if count < min_count:
             yield f"the record has {count} {name}, expected at least {min_count}"
@@ -314,6 +323,13 @@ def format_network_summary(record: NetworkRecord) -> str:
         "phones that used TCP": sum(
             any(packet.is_tcp for packet in link.packets) for link in record.links.values()
         ),
+        "phones by route count, before the fault and at the end": [
+            dict(collections.Counter(count_routes(record, time).values()))
+            for time in (fault_time, record.end_time)
+        ],
+        "longest time in s with fewer than 2 routes, and than 3": [
+            round(compute_longest_shortage(record, route_count), 1) for route_count in (2, 3)
+        ],
         "smallest margin to P8's bound": -max(
             compute_control_excess(record, link)[0]
             for uri, link in record.links.items()
@@ -327,5 +343,6 @@ def format_network_summary(record: NetworkRecord) -> str:
 NETWORK_CHECKS: list[NetworkCheck] = [
     check_calls, check_ring_delay, check_phone_executions, check_carrier_executions,
     check_refusals, check_acknowledgements, check_control_rate, check_notice_count,
-    check_parties, check_handshakes, check_exits, check_network_coverage,
+    check_surviving_routes, check_second_route, check_third_route, check_parties, check_handshakes,
+    check_exits, check_network_coverage,
 ]

@@ -1,14 +1,16 @@
 """The faults of a deployment. Each function returns once its fault has ended."""
 
+import asyncio
 import itertools
 import signal
 import time
 from collections.abc import Callable, Sequence
 from enum import StrEnum, auto
 
+from promise_audit.access_network import AccessNetwork
 from promise_audit.deployment import Deployment
 from promise_audit.fault_injector import FaultInjector
-from promise_audit.record import SLOW_REPAIR_S, Effect
+from promise_audit.record import MAX_DELAY_S, SECOND_ROUTE_S, Effect
 
 FAULT_DURATION_S = 60
 GATEWAY = "gateway:0"
@@ -92,6 +94,53 @@ def drain_gateway(deployment: Deployment, injector: FaultInjector) -> None:
 def fail_proxies(deployment: Deployment, injector: FaultInjector) -> None:
     with injector.kill_nodes(["proxy:0"], Effect.PROXY_FAILURE):
         time.sleep(FAULT_DURATION_S)
-    time.sleep(SLOW_REPAIR_S)
+    time.sleep(SECOND_ROUTE_S)
     with injector.pause_nodes(["proxy:1"], Effect.PROXY_FAILURE):
         time.sleep(FAULT_DURATION_S / 4)
+
+
+def make_proxy_fault(action: str, *indexes: int) -> RunFault:
+    """`action` is "kill", "pause" or "isolate", which cuts the proxies off from phones only."""
+
+    def run_fault(deployment: Deployment, injector: FaultInjector) -> None:
+        names = [f"proxy:{index}" for index in indexes]
+        if action == "isolate":
+            deployment.cut_phones(names)
+            with injector.record_fault(action, names, Effect.PROXY_FAILURE):
+                time.sleep(FAULT_DURATION_S)
+            return deployment.cut_links([])
+        inject_fault = {"kill": injector.kill_nodes, "pause": injector.pause_nodes}[action]
+        with inject_fault(names, Effect.PROXY_FAILURE):
+            time.sleep(FAULT_DURATION_S)
+
+    return run_fault
+
+
+def drain_proxies(deployment: Deployment, injector: FaultInjector) -> None:
+    for name in deployment.list_names("proxy")[:3]:
+        with injector.record_fault("drain", [name], Effect.PROXY_FAILURE):
+            proxy = deployment.nodes[name]
+            proxy.send_signal(signal.SIGTERM)
+            proxy.wait_for_exit(timeout_s=90)
+            proxy.restart()
+        time.sleep(MAX_DELAY_S)
+
+
+async def rebind_nats(network: AccessNetwork) -> None:
+    """Once, because a second rebinding shortens the keepalive interval by which P8 counts."""
+    await asyncio.sleep(FAULT_DURATION_S / 4)
+    network.rebind_mappings()
+
+
+async def change_networks(network: AccessNetwork) -> None:
+    """The second network blocks UDP."""
+    for blocks_udp in (False, True, False):
+        network.set_filter(blocks_udp=blocks_udp)
+        await network.change_networks()
+        await asyncio.sleep(FAULT_DURATION_S / 2)
+
+
+async def shrink_mtu(network: AccessNetwork) -> None:
+    network.set_filter(mtu=700)
+    await asyncio.sleep(FAULT_DURATION_S)
+    network.set_filter()

@@ -6,6 +6,7 @@ import ctypes
 import hashlib
 import os
 import re
+import socket
 import tomllib
 from enum import StrEnum, auto
 from pathlib import Path
@@ -53,7 +54,7 @@ class NetworkPhone:
         self._party = party
         self._namespace = link.namespace
         self._executable = executable
-        party.host_port = f"{link.ip}:5060"
+        party.host_port = f"{socket.inet_ntoa(link.ip)}:5060"
 
         directory = deployment.plan_directory
         name = party.uri.removeprefix("sip:").partition("@")[0]

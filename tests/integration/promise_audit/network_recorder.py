@@ -5,11 +5,9 @@ import contextlib
 import itertools
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-
-import pytest
 
 from harness.kamailio import DOMAIN
 from harness.network_namespace import NetworkNamespace
@@ -17,13 +15,10 @@ from harness.processes import SIGEDGE
 from promise_audit.access_network import AccessNetwork
 from promise_audit.call_record import Outcome
 from promise_audit.call_traffic import OUTCOME_WEIGHTS, CallTraffic
-from promise_audit.deployment import CARRIER_ADDRESS, Deployment
+from promise_audit.deployment import CARRIER_ADDRESS, Deployment, get_host_ip
 from promise_audit.fault_injector import FaultInjector, Target
 from promise_audit.mutations import assert_checks_pass_and_can_fail
-from promise_audit.network_checks import (
-    NETWORK_CHECKS, RECOVERY_S, check_control_rate, format_network_summary,
-    has_only_unbudgeted_excess,
-)
+from promise_audit.network_checks import NETWORK_CHECKS, RECOVERY_S, format_network_summary
 from promise_audit.network_faults import FAULT_DURATION_S, RunFault
 from promise_audit.network_mutations import generate_network_mutations
 from promise_audit.network_phones import AUDIT_ID_PATTERN, ClientKind, NetworkPhone
@@ -35,7 +30,6 @@ IDLE_PHONE_COUNT = 24
 CALLS_PER_S = 12
 CALL_WEIGHTS = {**OUTCOME_WEIGHTS, Outcome.ACCEPTED: 50}
 WARM_UP_S = 15
-CHECKED_AFTER_FAULT_S = 60
 CONNECT_TIMEOUT_S = 60
 MAX_AUDIT_HEADER_SIZE = 128
 
@@ -46,6 +40,10 @@ class NetworkCase:
     proxy_count: int = 3
     core_zones: Sequence[int] = (0, 1, 2)
     has_radio_gaps: bool = False
+    loss_probability: float = 0.01
+    blocks_udp: bool = False
+    change_access: Callable[[AccessNetwork], Awaitable[None]] | None = None  # Beside `run_fault`.
+    checked_after_fault_s: float = 60
     registration_interval_s: float = 3600
     node_executable: Path = SIGEDGE
     phone_executables: Sequence[Path] = (SIGEDGE,)
@@ -54,21 +52,16 @@ class NetworkCase:
 def audit_case(case: NetworkCase, directory: Path) -> None:
     record = record_case(case, directory)
     print(f"logs and record: {directory}\n{format_network_summary(record)}")
-    failing_checks = [check_control_rate] if has_only_unbudgeted_excess(record) else []
-    assert_checks_pass_and_can_fail(
-        record,
-        [check for check in NETWORK_CHECKS if check not in failing_checks],
-        (entry for entry in generate_network_mutations(record) if entry[0] not in failing_checks),
-    )
-    if failing_checks:
-        pytest.xfail(f"by final CLOSEs or first answers, {next(check_control_rate(record))}")
+    assert_checks_pass_and_can_fail(record, NETWORK_CHECKS, generate_network_mutations(record))
 
 
 def record_case(case: NetworkCase, directory: Path) -> NetworkRecord:
     """Also writes the record to record.json in `directory`, which keeps the logs."""
-    record = NetworkRecord()
+    record = NetworkRecord(has_released_proxies=case.node_executable != SIGEDGE)
     with Deployment(directory, case.node_executable, case.proxy_count, case.core_zones) as nodes:
         nodes.start_nodes()
+        for name in nodes.list_names("proxy"):
+            record.proxy_zones[get_host_ip(name)] = nodes.zones[name]
         asyncio.run(_record_events(case, nodes, record))
     record.extra_handshake_count = sum(
         len({packet.flow_id for packet in link.packets}) - 1
@@ -83,11 +76,13 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
     targets |= {core.name: core for core in deployment.cores}
     injector = FaultInjector(targets, record)
     async with contextlib.AsyncExitStack() as resources:
-        network = resources.enter_context(AccessNetwork(record))
+        network = resources.enter_context(AccessNetwork(record, case.loss_probability))
         receivers = await resources.enter_async_context(asyncio.TaskGroup())
         async with asyncio.TaskGroup() as calls:
             traffic = CallTraffic(record, calls)
             phones = _create_phones(case, deployment, record, network, traffic)
+            if case.blocks_udp:
+                network.set_filter(blocks_udp=True)
             for coroutine in (
                 traffic.run_carrier(CARRIER_ADDRESS, lambda: deployment.carrier_core.address),
                 traffic.renew_registrations(case.registration_interval_s),
@@ -106,10 +101,14 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
             caller_task = calls.create_task(traffic.place_calls(callers, CALLS_PER_S, CALL_WEIGHTS))
             calls.create_task(_call_idle_phones(traffic, record.idle_phones, fault_time))
             await asyncio.sleep(WARM_UP_S)
-            await asyncio.to_thread(case.run_fault, deployment, injector)
-            await asyncio.sleep(CHECKED_AFTER_FAULT_S)
+            await asyncio.gather(
+                asyncio.to_thread(case.run_fault, deployment, injector),
+                case.change_access(network) if case.change_access else asyncio.sleep(0),
+            )
+            await asyncio.sleep(case.checked_after_fault_s)
             caller_task.cancel()
         await asyncio.sleep(TIMESTAMP_ERROR_S)  # The captures read the last segments.
+        record.end_time = time.monotonic()
         injector.record_exits(list(targets))
 
 
@@ -128,8 +127,6 @@ def _create_phones(
             record.idle_phones.append(uri)
         if executable != SIGEDGE and kind != ClientKind.PYTHON:
             record.released_phones.append(uri)
-            if kind == ClientKind.C_LIBRARY:
-                record.released_libraries.append(uri)
     return phones
 
 

@@ -9,10 +9,8 @@ from typing import NamedTuple
 KEEPALIVE_INTERVAL_S = 30  # The product's default.
 # The bounds of P2.
 MAX_DELAY_S = 5
-CRASH_REPAIR_S = 5
-SILENT_REPAIR_S = 10
-SLOW_REPAIR_S = KEEPALIVE_INTERVAL_S + 5
-ISOLATION_REPAIR_S = 2 * KEEPALIVE_INTERVAL_S + 5
+SECOND_ROUTE_S = KEEPALIVE_INTERVAL_S + 5
+THIRD_ROUTE_S = 5 * KEEPALIVE_INTERVAL_S
 # Bounds the delay between an event and the time that the recorder gives it.
 TIMESTAMP_ERROR_S = 0.5
 # For a response of the core. Gateways share their advertised address, so no header names one.
