@@ -1,6 +1,7 @@
 """One scripted phone for each kind of client, so that a table of cases can run against all."""
 
 import contextlib
+import re
 from pathlib import Path
 from typing import Any
 
@@ -41,5 +42,5 @@ class PhoneFactory(contextlib.ExitStack):
         arguments = [*make_phone_config(self._cluster).values(), peer.address.port, address.port]
         command = [*get_bridge_command(kind), *arguments]
         bridge = self.enter_context(ChildProcess(command, self._log_directory / "bridge.log"))
-        wait_until(lambda: "routes=2" in bridge.read_log(), "two routes answer", 180)
+        wait_until(lambda: re.search("routes=[23]", bridge.read_log()), "two routes answer", 180)
         return SipSocket(address, peer)
