@@ -5,6 +5,8 @@ local protocol = Proto("sigedge", "sigedge Phone Protocol")
 
 local UPLINK, DOWNLINK = 0x10, 0x11
 local DIRECTION_NAMES = {[UPLINK] = "Uplink", [DOWNLINK] = "Downlink"}
+-- An uplink datagram's first byte also names its traffic class.
+local CLASS_NAMES = {[0x10] = "Ordinary", [0x12] = "Keepalive", [0x14] = "Path check", [0x16] = "New route"}
 local DATAGRAM_STREAM = 2
 local PURPOSE_NAMES = {[0] = "New flow", [1] = "Renewal", [DATAGRAM_STREAM] = "Datagram stream"}
 local MAGIC = "SGED\1"
@@ -13,6 +15,7 @@ local PREAMBLE_SIZE, VERDICT_SIZE, LENGTH_PREFIX_SIZE = 46, 10, 2
 
 local fields = {
   direction = ProtoField.uint8("sigedge.direction", "Direction", base.HEX, DIRECTION_NAMES),
+  traffic_class = ProtoField.uint8("sigedge.traffic_class", "Traffic class", base.HEX, CLASS_NAMES),
   flow_id = ProtoField.bytes("sigedge.flow_id", "Flow ID"),
   epoch = ProtoField.bytes("sigedge.epoch", "Epoch"),
   generation = ProtoField.uint32("sigedge.generation", "Generation"),
@@ -37,10 +40,14 @@ function protocol.init()
   connections = {}
 end
 
+local function get_direction(buffer)
+  return CLASS_NAMES[buffer(0, 1):uint()] and UPLINK or buffer(0, 1):uint()
+end
+
 local function is_datagram(buffer)
   local size = buffer:reported_len()
   return buffer:len() >= HEADER_SIZE and size >= HEADER_SIZE + TAG_SIZE
-    and size <= MAX_DATAGRAM_SIZE and DIRECTION_NAMES[buffer(0, 1):uint()] ~= nil
+    and size <= MAX_DATAGRAM_SIZE and DIRECTION_NAMES[get_direction(buffer)] ~= nil
 end
 
 local function has_magic(buffer, min_size)
@@ -58,12 +65,13 @@ local function dissect_datagram(buffer, packet, tree)
     add_subtree(buffer(), packet, tree, "Malformed datagram"):add_proto_expert_info(malformed)
     return
   end
-  local direction, flow_id = buffer(0, 1), buffer(1, 16)
+  local direction, flow_id = get_direction(buffer), buffer(1, 16)
   local generation, sequence_number = buffer(17, 4), buffer(29, 8)
   local subtree = add_subtree(buffer(), packet, tree, string.format(
-    "%s flow=%s generation=%.0f sequence=%s", DIRECTION_NAMES[direction:uint()],
+    "%s flow=%s generation=%.0f sequence=%s", DIRECTION_NAMES[direction],
     flow_id:bytes():tohex(true), generation:uint(), tostring(sequence_number:uint64())))
-  subtree:add(fields.direction, direction)
+  subtree:add(fields.direction, buffer(0, 1), direction)
+  if direction == UPLINK then subtree:add(fields.traffic_class, buffer(0, 1)) end
   subtree:add(fields.flow_id, flow_id)
   subtree:add(fields.epoch, buffer(17, 12)):add(fields.generation, generation)
   subtree:add(fields.sequence_number, sequence_number)
@@ -138,7 +146,7 @@ end
 
 -- An uplink sequence number is from 1 to 2^32 - 2.
 register_transport("udp", function(buffer)
-  return is_datagram(buffer) and buffer(0, 1):uint() == UPLINK
+  return is_datagram(buffer) and get_direction(buffer) == UPLINK
     and buffer(29, 4):uint() == 0 and buffer(33, 4):uint() > 0
 end)
 register_transport("tcp", function(buffer) return has_magic(buffer, PREAMBLE_SIZE) end)

@@ -53,6 +53,14 @@ def test_datagram_headers_match_the_test_vectors(tmp_path):
     ]
 
 
+def test_uplink_datagram_of_each_class_starts_a_conversation(tmp_path):
+    for first_byte in ("10", "12", "14", "16"):
+        path = write_capture(tmp_path, "-u", [f"I{first_byte}{VECTORS['keepalive_datagram'][2:]}"])
+        assert dissect_capture(path, "sigedge", "sigedge.direction", "sigedge.traffic_class") == [
+            ("0x10", f"0x{first_byte}")
+        ]
+
+
 def test_refused_renewal_shows_its_retry_hint(tmp_path):
     capture_path = write_capture(
         tmp_path, "-T", [f"I{VECTORS['renewal_preamble']}", f"O{VECTORS['refusal_verdict']}"]

@@ -55,7 +55,7 @@ PROXY_CASES = {
     "pause-two-on-tcp": NetworkCase(faults.make_proxy_fault("pause", 0, 1), 6, blocks_udp=True),
     "rebinding": NetworkCase(faults.run_no_fault, change_access=faults.rebind_nats),
     "network-changes": NetworkCase(faults.run_no_fault, change_access=faults.change_networks),
-    "small-mtu": NetworkCase(faults.run_no_fault, change_access=faults.shrink_mtu),
+    "small-mtu": NetworkCase(faults.record_link_fault, change_access=faults.shrink_mtu),
 }
 
 

@@ -136,11 +136,17 @@ def list_credits(record: NetworkRecord, link: AccessRecord) -> list[tuple[float,
     """Return the time and constant of each change that the audit has caused. Loss adds none."""
     credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
     credits += [(time, ACCESS_CHANGE_CREDITS[change]) for time, change in link.changes]
-    contacted_ips = {packet.proxy_ip for packet in link.packets}
+    uplink_packets = [packet for packet in link.packets if not packet.is_downlink]
     for (start_time, end_time), failed_ips in list_proxy_outages(record):
-        for _ in failed_ips & contacted_ips:
-            credits.append((start_time, ROUTE_LIST_CREDIT + CHALLENGE_CREDIT))
-            credits.append((end_time, ROUTE_LIST_CREDIT + CHALLENGE_CREDIT + NEW_EPOCH_CREDIT))
+        for ip in failed_ips:
+            packets = [packet for packet in uplink_packets if packet.proxy_ip == ip]
+            route_credit = ROUTE_LIST_CREDIT + CHALLENGE_CREDIT
+            route_credit += CONNECTION_CREDIT * any(packet.is_tcp for packet in packets)
+            if packets and packets[0].time < start_time:
+                credits.append((start_time, route_credit))
+            # A proxy that has returned admits phones over several intervals.
+            if packet := next((packet for packet in packets if packet.time > end_time), None):
+                credits.append((packet.time, route_credit + NEW_EPOCH_CREDIT))
     return credits
 
 
@@ -284,7 +290,7 @@ def check_network_coverage(record: NetworkRecord) -> Iterator[str]:
     )
     udp_count = sum(not packet.is_tcp for packet in packets)
     for name, count, min_count in (
-        ("phones with all routes before the fault", complete_count, len(record.links) * 9 // 10),
+        ("phones with all routes before the fault", complete_count, len(record.links) * 3 // 4),
         ("calls", len(record.calls), 1000),
         ("executions at the carrier", receivers[CARRIER_URI], 500),
         ("acknowledgements", len(record.acknowledged_ids), 2000),

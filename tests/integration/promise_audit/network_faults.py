@@ -64,6 +64,12 @@ def run_no_fault(deployment: Deployment, injector: FaultInjector) -> None:
         time.sleep(FAULT_DURATION_S)
 
 
+def record_link_fault(deployment: Deployment, injector: FaultInjector) -> None:
+    """For a case whose `change_access` makes the phones' links drop packets silently."""
+    with injector.record_fault("filter the access network", [], Effect.LINK_CUT):
+        time.sleep(FAULT_DURATION_S)
+
+
 def kill_gateway(deployment: Deployment, injector: FaultInjector) -> None:
     with injector.kill_nodes([GATEWAY]):
         time.sleep(FAULT_DURATION_S)

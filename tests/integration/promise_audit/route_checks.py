@@ -45,6 +45,8 @@ class _Path:
             self.is_confirmed = True
         elif packet.epoch == self.epoch and self.step_count == 1:
             self.step_count = 2
+        elif not self.is_confirmed and self.step_count == 3:
+            self.epoch = packet.epoch  # From a route list. A proxy that was fenced keeps addresses.
 
     def is_working(self, time: float) -> bool:
         return self.step_count == 3 and self.is_confirmed and time < self.mapping_end_time
