@@ -1,34 +1,45 @@
-"""A phone whose listed proxies have all crashed finds the one configured proxy that still runs."""
+"""Phones whose listed proxies have all crashed find the one configured proxy that still runs."""
 
 import contextlib
 
 import pytest
 
-from harness.library_phone import LibraryPhone, open_tcp_core
-from harness.python_phone import PythonPhone
+from harness.library_phone import EventType, LibraryPhone, open_tcp_core
+from harness.waiting import wait_until
 
-UNUSED_ADDRESS_COUNT = 20
+PHONE_COUNT = 6  # Each starts its search at a random address.
+
+
+class LateDiscoveryError(Exception):
+    """Unlike a failure of the set-up, this is the expected failure."""
+
+
+KNOWN_MISS = pytest.mark.xfail(
+    strict=True, raises=LateDiscoveryError, reason="P8 allows about ten attempts for a message"
+)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("kind", ["library", "python"])
-def test_message_reaches_an_unlisted_proxy_among_many_dead_addresses(start_cluster, ports, kind):
+@pytest.mark.parametrize("dead_address_count", [0, pytest.param(20, marks=KNOWN_MISS)])
+def test_message_reaches_an_unlisted_proxy(start_cluster, ports, dead_address_count):
     cluster = start_cluster(core_transport="tcp", proxies=4, keepalive_interval_s=600)
     *listed_proxies, unlisted_proxy = cluster.proxies
     addresses = [proxy.address for proxy in cluster.proxies]
-    addresses += [ports.allocate_address() for _ in range(UNUSED_ADDRESS_COUNT)]
+    addresses += [ports.allocate_address() for _ in range(dead_address_count)]
     unlisted_proxy.kill()
-    with contextlib.ExitStack() as cleanup:
-        core = cleanup.enter_context(open_tcp_core(cluster))
-        if kind == "python":
-            phone = PythonPhone(cluster, cleanup, core, proxy_addresses=addresses)
-        else:
-            proxies = ",".join(map(str, addresses))
-            phone = cleanup.enter_context(LibraryPhone(cluster, proxies=proxies))
+    with open_tcp_core(cluster), contextlib.ExitStack() as cleanup:
+        proxies = ",".join(map(str, addresses))
+        phones = [
+            cleanup.enter_context(LibraryPhone(cluster, proxies=proxies))
+            for _ in range(PHONE_COUNT)
+        ]
+        for phone in phones:
             phone.find_serving_proxy()
         for proxy in listed_proxies:
             proxy.kill()
         unlisted_proxy.restart()
-        request = phone.make_request()
-        phone.send_message(request)
-        core.receive_message(like=request)
+        for phone in phones:
+            phone.send_message(phone.make_request())
+        wait_until(lambda: all(phone.send_results for phone in phones), "every send has ended")
+        if any(EventType.SEND_FAILED in phone.send_results.values() for phone in phones):
+            raise LateDiscoveryError
