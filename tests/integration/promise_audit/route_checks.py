@@ -31,10 +31,11 @@ class _Path:
 
     epoch: str = ""
     step_count: int = 0
-    is_confirmed: bool = False  # By a datagram of the proxy since its latest failure.
+    # The epoch at the proxy's latest failure, until the recovered proxy has sent a datagram.
+    failed_epoch: str | None = None
     mapping_end_time: float = 0
 
-    def record_packet(self, packet: Packet, nat_timeout_s: float) -> None:
+    def record_packet(self, packet: Packet, nat_timeout_s: float, has_failed: bool) -> None:
         if not packet.is_downlink:
             self.mapping_end_time = math.inf if packet.is_tcp else packet.time + nat_timeout_s
         if packet.size == MTU_PROBE_SIZE:
@@ -42,14 +43,15 @@ class _Path:
         if packet.is_downlink:
             has_answer = packet.epoch == self.epoch and self.step_count >= 2
             self.epoch, self.step_count = packet.epoch, 3 if has_answer else 1
-            self.is_confirmed = True
+            if not has_failed or packet.epoch != self.failed_epoch:
+                self.failed_epoch = None
         elif packet.epoch == self.epoch and self.step_count == 1:
             self.step_count = 2
-        elif not self.is_confirmed and self.step_count == 3:
+        elif self.failed_epoch is not None and self.step_count == 3:
             self.epoch = packet.epoch  # From a route list. A proxy that was fenced keeps addresses.
 
     def is_working(self, time: float) -> bool:
-        return self.step_count == 3 and self.is_confirmed and time < self.mapping_end_time
+        return self.step_count == 3 and self.failed_epoch is None and time < self.mapping_end_time
 
 
 def list_proxy_outages(record: NetworkRecord) -> list[tuple[Interval, frozenset[str]]]:
@@ -88,17 +90,20 @@ def compute_route_history(record: NetworkRecord, link: AccessRecord) -> list[Rou
                 for item in stream_ends.values()
             ):
                 paths.pop((stream.proxy_ip, True), None)
-        for packet in packets.get(time, []):
-            paths[packet.proxy_ip, packet.is_tcp].record_packet(packet, link.nat_timeout_s)
-            if packet.size == CLOSE_SIZE and not packet.is_downlink:
-                for is_tcp in (False, True):
-                    paths.pop((packet.proxy_ip, is_tcp), None)
         failed_ips = frozenset(
             ip for (start, end), ips in outages if start <= time < end for ip in ips
         )
         for (ip, _), path in paths.items():
-            path.is_confirmed &= ip not in failed_ips
+            if ip in failed_ips - history[-1].failed_proxies:
+                path.failed_epoch = path.epoch
+        for packet in packets.get(time, []):
+            path = paths[packet.proxy_ip, packet.is_tcp]
+            path.record_packet(packet, link.nat_timeout_s, packet.proxy_ip in failed_ips)
+            if packet.size == CLOSE_SIZE and not packet.is_downlink:
+                for is_tcp in (False, True):
+                    paths.pop((packet.proxy_ip, is_tcp), None)
         routes = frozenset(ip for (ip, _), path in paths.items() if path.is_working(time))
+        routes -= failed_ips
         if (routes, failed_ips) != history[-1][1:]:
             history.append(RouteSample(time, routes, failed_ips))
     return history
