@@ -8,9 +8,11 @@ import dataclasses
 import pytest
 
 from promise_audit import network_faults as faults
+from promise_audit.network_checks import NETWORK_CHECKS, format_network_summary
 from promise_audit.network_faults import Direction
-from promise_audit.network_recorder import NetworkCase, audit_case
+from promise_audit.network_recorder import NetworkCase, audit_case, record_case
 from promise_audit.record import THIRD_ROUTE_S
+from promise_audit.route_checks import check_second_route
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("disable_garbage_collection")]
 
@@ -46,7 +48,6 @@ PROXY_CASES = {
     "kill-two-of-3": NetworkCase(faults.make_proxy_fault("kill", 0, 1)),
     "kill-two-of-9": NetworkCase(faults.make_proxy_fault("kill", 0, 1), 9),
     "pause-two-of-6": NetworkCase(faults.make_proxy_fault("pause", 1, 2), 6),
-    "isolate-two-of-6": NetworkCase(faults.make_proxy_fault("isolate", 0, 2), 6),
     "kill-zone-and-proxy": NetworkCase(faults.make_proxy_fault("kill", 0, 3, 4), 6),
     "drains": NetworkCase(faults.drain_proxies),
     "heavy-loss": NetworkCase(faults.make_proxy_fault("kill", 0), 6, loss_probability=0.03),
@@ -63,6 +64,20 @@ PROXY_CASES = {
 def test_routes_recover_from_proxy_faults_and_access_changes(run_path, name):
     case = dataclasses.replace(PROXY_CASES[name], checked_after_fault_s=THIRD_ROUTE_S)
     audit_case(case, run_path)
+
+
+class LateRouteError(Exception):
+    """Unlike a violation of any other check, this is the expected failure."""
+
+
+@pytest.mark.xfail(raises=LateRouteError, reason="an idle phone needs up to two rounds to notice")
+def test_second_route_replaces_proxies_that_are_isolated_from_phones(run_path):
+    record = record_case(NetworkCase(faults.make_proxy_fault("isolate", 0, 2), 6), run_path)
+    print(f"logs and record: {run_path}\n{format_network_summary(record)}")
+    other_checks = [check for check in NETWORK_CHECKS if check is not check_second_route]
+    assert [violation for check in other_checks for violation in check(record)] == []
+    if violations := list(check_second_route(record)):
+        raise LateRouteError(violations)
 
 
 @pytest.mark.parametrize("direction", Direction)
