@@ -251,10 +251,10 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
   if (!transmission.gateway_id) return;
   const bool is_first =
       !transmission.has_timed_out && transmission.kind != TransmissionKind::kRepair;
-  const bool may_divert =
-      is_first || (transmission.has_timed_out &&
-                   may_divert_retransmission(current_flow_->get_route_table(),
-                                             transmission.proxy_id, *transmission.gateway_id));
+  const bool may_divert = is_first || (transmission.has_timed_out &&
+                                       may_divert_retransmission(
+                                           current_flow_->get_route_table(), transmission.proxy_id,
+                                           *transmission.gateway_id, transmission.timeout_count));
   gateway_name_ = {*transmission.gateway_id, may_divert ? transmission.copy_count : std::uint8_t{0},
                    !is_first, transmission.priority};
 }
@@ -432,8 +432,11 @@ Flow* Client::get_newest_flow() const {
 MonotonicTime Client::get_handshake_deadline() const {
   if (options_.proxy_addresses.empty()) return kNoDeadline;
   Flow* const flow = get_newest_flow();
-  const MonotonicTime due_at = flow == nullptr ? MonotonicTime{} : std::min(flow->get_renewal_deadline(), flow->get_silence_deadline());
-  return budget_.get_spending_time(std::max(handshake_allowed_at_, due_at), select_handshake_priority(flow));
+  const MonotonicTime due_at =
+      flow == nullptr ? MonotonicTime{}
+                      : std::min(flow->get_renewal_deadline(), flow->get_silence_deadline());
+  return budget_.get_spending_time(std::max(handshake_allowed_at_, due_at),
+                                   select_handshake_priority(flow));
 }
 
 }  // namespace sigedge::client

@@ -18,8 +18,8 @@ std::uint32_t make_timestamp(MonotonicTime now) {
 }  // namespace
 
 Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
-           const ClientOptions& options, RandomSource& random, ClientOutput& output, PacketBudget& budget,
-           IpVersion ip_version, const Flow* previous)
+           const ClientOptions& options, RandomSource& random, ClientOutput& output,
+           PacketBudget& budget, IpVersion ip_version, const Flow* previous)
     : options_(options),
       output_(output),
       budget_(budget),
@@ -94,7 +94,8 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   const Carrier previous_carrier = paths_.get_carrier();
   handle_frames(now, *route, get_carrier(*route, path), received.frames);
   received.has_changed_paths =
-      (!was_connected && is_connected()) || (was_silent && !paths_.get_search().is_silent()) || is_new_stream || paths_.get_carrier() != previous_carrier ||
+      (!was_connected && is_connected()) || (was_silent && !paths_.get_search().is_silent()) ||
+      is_new_stream || paths_.get_carrier() != previous_carrier ||
       (!was_unavailable && find_frame<UnavailableFrame>(received.frames) != nullptr);
   return received;
 }
@@ -129,7 +130,8 @@ void Flow::record_verdict(const SocketAddress& address, bool is_admission) {
 
 void Flow::record_stream_loss(const SocketAddress& address) {
   for (Route& route : routes_) {
-    if (get_address(route, get_ip_version(address)) == address) route.path = {.rtt = route.path.rtt};
+    if (get_address(route, get_ip_version(address)) == address)
+      route.path = {.rtt = route.path.rtt};
   }
 }
 
@@ -208,16 +210,17 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
 }
 
 // No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
-void Flow::send_discovery(MonotonicTime now) {
+void Flow::send_discovery(MonotonicTime now, Carrier carrier) {
   // The search tries the routes anyway, so their addresses come last.
   const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
   for (std::size_t count = 0; count <= addresses.size(); ++count) {
     discovery_address_index_ = (discovery_address_index_ + 1) % addresses.size();
     if (!is_route_address(addresses[discovery_address_index_])) break;
   }
-  Route route{.entry = {.address = std::exchange(verdict_address_, {}).value_or(addresses[discovery_address_index_])}};
+  Route route{.entry = {.address = std::exchange(verdict_address_, {})
+                                       .value_or(addresses[discovery_address_index_])}};
   open_epoch(route, Epoch{});
-  send_keepalive(now, route, {paths_.get_carrier(), TrafficClass::kKeepalive});
+  send_keepalive(now, route, {carrier, TrafficClass::kKeepalive});
 }
 
 void Flow::send_mtu_probe(const Route& route) {
@@ -288,9 +291,11 @@ void Flow::open_epoch(Route& route, const Epoch& epoch) {
 bool Flow::apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                         std::uint64_t trigger, ArrivalPath path) {
   const ProxyId proxy_id = find_frame<ResyncFrame>(frames)->proxy_id;
-  const bool is_discovery = trigger != 0 && trigger == probe_number_ && paths_.get_search().is_silent();
+  const bool is_discovery =
+      trigger != 0 && trigger == probe_number_ && paths_.get_search().is_silent();
   Route* route = routes_.find_route(proxy_id);
-  if (route == nullptr && is_discovery) route = &routes_.add_unlisted_route({proxy_id, probe_address_});
+  if (route == nullptr && is_discovery)
+    route = &routes_.add_unlisted_route({proxy_id, probe_address_});
   if (route == nullptr || trigger < route->min_echo) return false;
   const auto* address = find_frame<ProxyAddressFrame>(frames);
   const bool has_moved = address != nullptr && route->set_address(address->address);
@@ -319,7 +324,8 @@ void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& fra
   output_.send_datagram(
       get_address(route, carrier.ip_version), carrier.transport,
       sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch, plaintext.get_written(),
-                            buffer, has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary));
+                            buffer,
+                            has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary));
 }
 
 // DNS64 synthesizes the configured addresses, but not those of a route list.

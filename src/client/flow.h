@@ -22,8 +22,9 @@ class Flow final : private PathOutput {
   // Continues with what `previous`, unless it is null, has learned about the phone's network and
   // the cluster's time. The reference arguments must outlive the Flow.
   Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
-       const ClientOptions& options, RandomSource& random, ClientOutput& output, PacketBudget& budget,
-       IpVersion ip_version = IpVersion::kIpv4, const Flow* previous = nullptr);
+       const ClientOptions& options, RandomSource& random, ClientOutput& output,
+       PacketBudget& budget, IpVersion ip_version = IpVersion::kIpv4,
+       const Flow* previous = nullptr);
 
   // The returned frames refer to `buffer`.
   Result<ReceivedFrames, DropReason> receive_datagram(MonotonicTime now,
@@ -64,7 +65,7 @@ class Flow final : private PathOutput {
 
  private:
   void send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) override;
-  void send_discovery(MonotonicTime now) override;
+  void send_discovery(MonotonicTime now, Carrier carrier) override;
   void send_mtu_probe(const Route& route) override;
   void send_close(const Route& route) override;
   bool has_both_ip_versions(const Route& route) override;
@@ -75,7 +76,8 @@ class Flow final : private PathOutput {
   void open_epoch(Route& route, const Epoch& epoch);
   bool apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                     std::uint64_t trigger, ArrivalPath path);
-  void send_frames(const Route& route, Carrier carrier, const FrameList& frames, TrafficClass traffic_class = {});
+  void send_frames(const Route& route, Carrier carrier, const FrameList& frames,
+                   TrafficClass traffic_class = {});
   void infer_nat64_prefix();
   [[nodiscard]] Carrier get_carrier(const Route& route, ArrivalPath path) const;
   [[nodiscard]] bool is_route_address(const SocketAddress& address) const;

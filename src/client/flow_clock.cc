@@ -46,7 +46,8 @@ bool Flow::is_step_back_confirmed(MonotonicTime now) const {
     return route.is_clock_behind && route.path.was_contacted() && route.path.timeout_count == 0;
   });
   const bool has_other_source = std::ranges::any_of(routes_, [](const Route& route) {
-    return !route.is_clock_behind && route.path.is_answering();
+    return !route.is_clock_behind && route.path.state == Path::State::kOpen &&
+           route.path.is_answering();
   });
   return (!has_other_source && (behind_count >= 2 || has_resynced_)) ||
          now - offset_sampled_at_ >=

@@ -42,7 +42,8 @@ class PacketBudget {
     if (priority == Priority::kNone || now == kNoDeadline) return kNoDeadline;
     if (has_surplus(now)) return now;
     const MonotonicTime time = get_empty_time(now) + token_period_;
-    const bool leaves_reserve = priority == Priority::kPeriodic || time + token_period_ * static_cast<int>(priority) <= next_round_at_;
+    const bool leaves_reserve = priority == Priority::kPeriodic ||
+                                time + token_period_ * static_cast<int>(priority) <= next_round_at_;
     return leaves_reserve ? std::max(now, time) : kNoDeadline;
   }
 
@@ -69,7 +70,8 @@ class PacketBudget {
   }
 
   Duration token_period_ = std::chrono::ceil<Duration>(30s / kTokensPerInterval);
-  MonotonicTime empty_at_{-24h};  // The balance was 0 then, or would have been without the capacity.
+  MonotonicTime empty_at_{
+      -24h};  // The balance was 0 then, or would have been without the capacity.
   MonotonicTime next_round_at_ = kNoDeadline;
   MonotonicTime surplus_expires_at_;
   int surplus_ = 0;

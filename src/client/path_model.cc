@@ -93,7 +93,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
           find_frame<RoutePlanFrame>(frames) != nullptr || (is_validated && needs_plan_));
 }
 
-void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan, const std::optional<GatewayOfferFrame>& offer) {
+void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan,
+                            const std::optional<GatewayOfferFrame>& offer) {
   if (plan != nullptr) planned_count_ = plan->route_count;
   needs_plan_ = false;
   for (std::size_t index = 0; index < routes_.size(); ++index) {
@@ -104,7 +105,8 @@ void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan, const
     if (get_standing(route) == Standing::kWorking && offer && !Path{.offer = offer}.is_isolated()) {
       path.offer = offer;
     }
-    const bool is_lost = plan != nullptr && std::ranges::count(plan->lost_ids, route.entry.proxy_id) != 0;
+    const bool is_lost =
+        plan != nullptr && std::ranges::count(plan->lost_ids, route.entry.proxy_id) != 0;
     if (route.is_planned) {
       if (path.state == State::kOpen) continue;
       if (path.attempt_count == 0) path.request_keepalive(Priority::kNeeded);
@@ -122,7 +124,9 @@ void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan, const
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
   Path& path = route.path;
   // A proxy that resumes also answers the datagrams from before the plan that dropped it.
-  if (get_standing(route) == Standing::kSpare && path.reply_deadline == kNoDeadline && !search_.is_silent()) return;
+  if (get_standing(route) == Standing::kSpare && path.reply_deadline == kNoDeadline &&
+      !search_.is_silent())
+    return;
   const bool was_opening = path.is_probing && path.state != State::kOpen;
   const bool is_accepted = record_reply(now, route, carrier, /*may_change_carrier=*/true);
   path = {.rtt = path.rtt, .state = State::kOpening, .due = path.due};
@@ -161,7 +165,10 @@ void PathModel::record_fragment_sent(MonotonicTime now, Route& route) {
 }
 
 void PathModel::record_large_message_loss() {
-  if (carrier_.transport == Transport::kUdp) size_check_ = std::min(size_check_, Priority::kNeeded);
+  if (carrier_.transport == Transport::kUdp)
+    size_check_ =
+        std::min(size_check_, lost_probe_count_ < kLostProbesBeforeTcp ? Priority::kNeeded
+                                                                       : Priority::kPeriodic);
 }
 
 void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
@@ -191,7 +198,9 @@ bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier,
     const Transport best =
         lost_probe_count_ >= kLostProbesBeforeTcp ? Transport::kTcp : Transport::kUdp;
     const bool is_better = carrier.transport == best && carrier_.transport != best;
-    if (!may_change_carrier || !(is_better || (search_.is_silent() && search_.accept_other_carrier(now, route, carrier)))) return false;
+    if (!may_change_carrier ||
+        !(is_better || (search_.is_silent() && search_.accept_other_carrier(now, route, carrier))))
+      return false;
     change_carrier(carrier);
   }
   // Timeouts during a silence are no evidence against a proxy, and its NAT mapping needs a refresh.
@@ -226,13 +235,20 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
       budget_.add_change(now, Change::kRoutes);
     }
   }
+  // The first route to see a new address or carrier has added that change.
+  if (path.state == State::kMoved && !path.challenge_token && path.has_free_answer &&
+      challenge.is_address_change &&
+      std::ranges::any_of(routes_, &Path::has_replied, &Route::path)) {
+    budget_.add_change(now, Change::kRoutes);
+  }
   route.is_planned |= path.state == State::kClosed;
   path.state = path.state >= State::kMoved ? State::kMoved : State::kOpening;
   path.is_probing = false;
   path.reply_deadline = kNoDeadline;
   // Behind a NAT that rebinds for each datagram, every answer causes a new challenge.
   const bool is_new = std::exchange(path.challenge_token, challenge.token) != challenge.token;
-  if (is_new && std::exchange(path.has_free_answer, false)) budget_.add_change(now, Change::kAnswer);
+  if (is_new && std::exchange(path.has_free_answer, false))
+    budget_.add_change(now, Change::kAnswer);
   path.due = Priority::kNeeded;
 }
 
@@ -327,11 +343,13 @@ std::size_t PathModel::count_working_routes() const {
 void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                                    PathOutput& output) {
   record_timeouts(now);
-  if (round_deadline_ <= now) start_round(now);
+  if (round_deadline_ <= now) start_round(now, has_pending_messages);
   next_deadline_ = round_deadline_;
   if (const auto fallback = search_.take_fallback(now, next_deadline_)) {
     change_carrier(fallback->carrier);
-    if (Route* route = routes_.find_route(fallback->proxy_id)) route->path.due = Priority::kPeriodic;
+    budget_.add_change(now, Change::kRoutes);
+    if (Route* route = routes_.find_route(fallback->proxy_id))
+      route->path.due = Priority::kPeriodic;
   }
   open_required_routes(now);
 
@@ -345,13 +363,20 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
 
   if (!search_.is_silent()) {
     check_size(now, output);
-  } else if (has_pending_messages || search_.is_admitted() || std::ranges::none_of(routes_, &Path::is_probing, &Route::path)) {
-    const PathSearch::Context context{now,     options_, routes_,                  output,
-                                      budget_, carrier_, interval_.get_interval(), has_pending_messages};
+  } else if (has_pending_messages || search_.is_admitted() || search_.is_new_network() ||
+             std::ranges::none_of(routes_, &Path::is_probing, &Route::path)) {
+    const PathSearch::Context context{now,
+                                      options_,
+                                      routes_,
+                                      output,
+                                      budget_,
+                                      carrier_,
+                                      interval_.get_interval(),
+                                      has_pending_messages};
     if (const auto attempt = search_.take_attempt(context, next_deadline_)) {
       attempt->route != nullptr
           ? send_probe(now, *attempt->route, attempt->carrier, TrafficClass::kKeepalive, output)
-          : output.send_discovery(now);
+          : output.send_discovery(now, attempt->carrier);
     }
   }
   next_deadline_ = std::min(next_deadline_, size_deadline_);
@@ -360,7 +385,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   }
 }
 
-void PathModel::start_round(MonotonicTime now) {
+void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
   budget_.start_round(now, interval_.get_interval(), round_deadline_);
@@ -372,8 +397,10 @@ void PathModel::start_round(MonotonicTime now) {
     size_check_ = Priority::kNeeded;  // TCP may only have been the first to answer.
   }
   routes_.remove_unused_routes();
-  // A silent flow leaves one keepalive to the search.
+  // A silent flow leaves one keepalive to the search, or all while its fragments stand for them.
   std::size_t keepalive_count = search_.is_silent() ? kRouteCount - 1 : kRouteCount;
+  if (search_.is_silent() && has_pending_messages && carrier_.transport == Transport::kUdp)
+    keepalive_count = 0;
   for (const std::uint8_t index : rank_routes(routes_)) {
     Path& path = routes_[index].path;
     if (get_standing(routes_[index]) == Standing::kSpare) {
@@ -433,8 +460,8 @@ void PathModel::serve_route(MonotonicTime now, Route& route, PathOutput& output)
   if (!try_spend(now, path.due)) return;
   if (is_periodic && !needs_plan_ && get_standing(route) == Standing::kWorking) {
     path.due = Priority::kNone;
-    return output.send_keepalive(
-        now, route, {carrier_, TrafficClass::kKeepalive, /*is_quiet=*/true});
+    return output.send_keepalive(now, route,
+                                 {carrier_, TrafficClass::kKeepalive, /*is_quiet=*/true});
   }
   TrafficClass traffic_class = TrafficClass::kPathCheck;
   if (path.state == State::kOpen && is_periodic) {
@@ -447,7 +474,8 @@ void PathModel::serve_route(MonotonicTime now, Route& route, PathOutput& output)
   const bool has_successor = std::ranges::any_of(
       routes_, [](const Route& other) { return other.path.due == Priority::kPeriodic; });
   if (is_periodic && has_successor && path.rtt.has_estimate()) {
-    path.reply_deadline = now + std::min(path.get_probe_timeout(path.rtt.get_timeout(0)), get_round_period() / 3);
+    path.reply_deadline =
+        now + std::min(path.get_probe_timeout(path.rtt.get_timeout(0)), get_round_period() / 3);
   }
 }
 
@@ -490,7 +518,9 @@ void PathModel::send_probe(MonotonicTime now, Route& route, Carrier carrier,
 RouteReportFrame PathModel::make_report() const {
   RouteReportFrame report;
   // A phone that is left with one route does not wait for a second round of evidence.
-  const bool has_double_miss = std::ranges::count(routes_, true, [](const Route& route) { return route.is_planned && route.path.has_missed_round; }) >= 2;
+  const bool has_double_miss = std::ranges::count(routes_, true, [](const Route& route) {
+                                 return route.is_planned && route.path.has_missed_round;
+                               }) >= 2;
   for (const Route& route : routes_) {
     const Path& path = route.path;
     if ((path.has_failed() || (has_double_miss && path.has_missed_round)) && !search_.is_silent()) {

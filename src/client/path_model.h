@@ -28,9 +28,10 @@ class PathModel {
 
   // `frames` are those of an accepted datagram from `route`. Returns whether to follow its plan.
   bool record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
-  // Call it after the route list beside `plan`. Without a plan, the count stays the same. `offer` is
-  // that of the sender.
-  void record_plan(MonotonicTime now, const RoutePlanFrame* plan, const std::optional<GatewayOfferFrame>& offer);
+  // Call it after the route list beside `plan`. Without a plan, the count stays the same. `offer`
+  // is that of the sender.
+  void record_plan(MonotonicTime now, const RoutePlanFrame* plan,
+                   const std::optional<GatewayOfferFrame>& offer);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
@@ -46,7 +47,8 @@ class PathModel {
   PathSearch& get_search() { return search_; }
   [[nodiscard]] const PathSearch& get_search() const { return search_; }
   [[nodiscard]] PeerRoutes get_message_routes() const {
-    return select_message_routes(routes_, required_count_ > 1, search_.is_silent(), carrier_.transport);
+    return select_message_routes(routes_, required_count_ > 1, search_.is_silent(),
+                                 carrier_.transport);
   }
   [[nodiscard]] const AdaptiveInterval& get_interval() const { return interval_; }
   [[nodiscard]] Carrier get_carrier() const { return carrier_; }
@@ -64,7 +66,7 @@ class PathModel {
   [[nodiscard]] bool is_trusted(const Route& route) const;
   [[nodiscard]] std::size_t count_working_routes() const;
 
-  void start_round(MonotonicTime now);
+  void start_round(MonotonicTime now, bool has_pending_messages);
   void open_required_routes(MonotonicTime now);
   void serve_route(MonotonicTime now, Route& route, PathOutput& output);
   void check_size(MonotonicTime now, PathOutput& output);
@@ -74,8 +76,8 @@ class PathModel {
   // If the budget cannot pay yet, arms the timer for when it can.
   bool try_spend(MonotonicTime now, Priority priority);
   [[nodiscard]] Duration get_round_period() const {
- return timing::compute_round_period(interval_.get_interval());
-}
+    return timing::compute_round_period(interval_.get_interval());
+  }
 
   const ClientOptions& options_;
   RouteTable& routes_;

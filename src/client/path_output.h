@@ -16,9 +16,10 @@ class PathOutput {
 
   virtual ~PathOutput() = default;
 
-  virtual void send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) = 0;
+  virtual void send_keepalive(MonotonicTime now, const Route& route,
+                              const Keepalive& keepalive) = 0;
   // Asks which proxy has the address of the latest verdict, or else the next configured one.
-  virtual void send_discovery(MonotonicTime now) = 0;
+  virtual void send_discovery(MonotonicTime now, Carrier carrier) = 0;
   virtual void send_mtu_probe(const Route& route) = 0;
   virtual void send_close(const Route& route) = 0;
   virtual bool has_both_ip_versions(const Route& route) = 0;

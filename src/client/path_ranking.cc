@@ -40,7 +40,8 @@ RouteIndexes rank_routes(const RouteTable& routes) {
   return indexes;
 }
 
-PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent, Transport transport) {
+PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent,
+                                 Transport transport) {
   PeerRoutes selected;
   RouteIndexes ranked = rank_routes(routes);
   // Only a keepalive may open a connection, because the budget pays for that.
@@ -86,13 +87,17 @@ bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, Gat
 }
 
 // A proxy that may be on the smaller side of a partition lacks gateways that are still running.
-bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id) {
+bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
+                               int timeout_count) {
+  constexpr int kTimeoutsBeforeDiversion = 3;
   bool has_better_route = false;
   for (const Route& route : routes) {
     const Path& path = route.path;
     if (route.entry.proxy_id != proxy_id) {
+      const bool may_work = path.timeout_count == 0 || (timeout_count < kTimeoutsBeforeDiversion &&
+                                                        path.missed_round_count == 0);
       has_better_route |=
-          route.is_planned && path.timeout_count == 0 && !path.is_unavailable && path.offers_gateway(gateway_id);
+          route.is_planned && may_work && !path.is_unavailable && path.offers_gateway(gateway_id);
     } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
       return true;
     }

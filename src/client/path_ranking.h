@@ -24,13 +24,15 @@ Standing get_standing(const Route& route);
 RouteIndexes rank_routes(const RouteTable& routes);
 
 // Leaves `cluster_time` unset.
-PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent, Transport transport);
+PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, bool is_silent,
+                                 Transport transport);
 
 // Returns false if the offers show that no first copy on `selected` can reach `gateway_id`.
 bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id);
 
 // Returns whether `proxy_id` may give a retransmission to another gateway than `gateway_id`, which
 // may have delivered the message.
-bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id);
+bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
+                               int timeout_count);
 
 }  // namespace sigedge::client

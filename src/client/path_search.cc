@@ -21,9 +21,9 @@ constexpr auto kSteps = std::to_array<Step>({{0},
                                              {1, false, true},
                                              {2},
                                              {kDiscovery},
-{1},
-{1, true, true},
-                                             {kDiscovery},
+                                             {1},
+                                             {1, true, true},
+                                             {kDiscovery, false, true},
                                              {kDiscovery}});
 constexpr int kAttemptsAfterAdmission = 4;
 
@@ -58,7 +58,8 @@ bool PathSearch::accept_other_carrier(MonotonicTime now, Route& route, Carrier c
   return false;
 }
 
-std::optional<PathSearch::Fallback> PathSearch::take_fallback(MonotonicTime now, MonotonicTime& deadline) {
+std::optional<PathSearch::Fallback> PathSearch::take_fallback(MonotonicTime now,
+                                                              MonotonicTime& deadline) {
   if (fallback_ && fallback_->deadline <= now) return std::exchange(fallback_, {});
   if (fallback_) deadline = std::min(deadline, fallback_->deadline);
   return {};
@@ -71,12 +72,14 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
   // Otherwise congestion or an outage is the likely cause, and a whole fleet is searching.
   const bool is_urgent = has_messages || is_admitted_ || is_new_network_;
   const int backoff_count = attempt_count_ - (is_urgent ? static_cast<int>(kSteps.size()) : 0);
+  const bool is_on_udp = carrier.transport == Transport::kUdp;
   const Priority priority = has_messages || is_admitted_ ? Priority::kPeriodic
-                            : is_discovery_due_          ? Priority::kNeeded
-                                                         : Priority::kOptional;
-  const MonotonicTime due_at = std::max(
-      attempted_at_ + (has_messages ? timeout_ : compute_backoff(timeout_, backoff_count)),
-      budget.get_spending_time(now, priority));
+                            : is_discovery_due_ || (!is_on_udp && attempt_count_ == 0)
+                                ? Priority::kNeeded
+                                : Priority::kOptional;
+  const MonotonicTime due_at =
+      std::max(attempted_at_ + (has_messages ? timeout_ : compute_backoff(timeout_, backoff_count)),
+               budget.get_spending_time(now, priority));
   if (due_at > now || !budget.try_spend(now, priority)) {
     deadline = std::min(deadline, due_at);
     return {};
@@ -96,11 +99,15 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
       if (attempt.route == nullptr || !output.has_both_ip_versions(*attempt.route)) continue;
     }
     if (step.changes_transport) {
-      const bool is_on_udp = carrier.transport == Transport::kUdp;
       attempt.carrier.transport = is_on_udp ? Transport::kTcp : Transport::kUdp;
       if (is_on_udp && (!is_urgent || !options.has_tcp_fallback)) continue;
     }
     const bool is_plain = step.route_index != kDiscovery && !step.changes_ip_version;
+    // A waiting message's retransmissions repeat these steps on UDP. On TCP, a connection repeats
+    // its latest datagram.
+    const bool is_repetition =
+        is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number_ == 1;
+    if (is_plain && !step.changes_transport && is_repetition) continue;
     is_eligible = is_plain || is_urgent || now - silent_since_ > interval * 7 / 8;
   }
   ++attempt_count_;

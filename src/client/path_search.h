@@ -40,7 +40,8 @@ class PathSearch {
   // ended, so a carrier that has worked first gets one more keepalive.
   bool accept_other_carrier(MonotonicTime now, Route& route, Carrier carrier);
 
-  // Returns the carrier to change to once that keepalive has timed out. Until then, lowers `deadline`.
+  // Returns the carrier to change to once that keepalive has timed out. Until then, lowers
+  // `deadline`.
   std::optional<Fallback> take_fallback(MonotonicTime now, MonotonicTime& deadline);
   // Returns an attempt that the budget has paid for. Otherwise lowers `deadline` to the next one.
   std::optional<Attempt> take_attempt(const Context& context, MonotonicTime& deadline);

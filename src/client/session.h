@@ -109,9 +109,8 @@ class Session final : private ClientOutput {
     FlowId flow_id;
     MonotonicTime last_sent_at;
     bool has_received = false;
-    Bytes input;                // The start of the next datagram.
+    Bytes input;  // The start of the next datagram.
   };
-
 
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;

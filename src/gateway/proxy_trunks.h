@@ -139,7 +139,7 @@ class ProxyTrunks {
 
     std::string zone;
     std::optional<RouteCapacity> capacity;  // As its first worker has reported it.
-    std::vector<Trunk*> trunks_by_worker;  // Null for a worker without a trunk.
+    std::vector<Trunk*> trunks_by_worker;   // Null for a worker without a trunk.
   };
   struct TrunkLoss {
     std::string zone;
@@ -164,7 +164,7 @@ class ProxyTrunks {
   TrunkOutput& output_;
   PeerRole role_;
   std::map<TrunkId, Trunk> trunks_;
-  std::uint64_t capacity_version_ = 0;  // Counts the changes of any Proxy::capacity.
+  std::uint64_t capacity_version_ = 0;           // Counts the changes of any Proxy::capacity.
   absl::flat_hash_map<ProxyId, Proxy> proxies_;  // Each has at least one trunk.
   std::map<ProxyId, TrunkLoss> losses_;  // The latest of each proxy, until its phones have moved.
   // Rebuilt on first use after a change. The second also has the proxies in `losses_`.

@@ -13,7 +13,8 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
   if (datagram.size() < kDatagramOverhead || datagram.size() > kMaxDatagramSize) return header;
   ByteReader reader(datagram.first(kDatagramHeaderSize));
   const TrafficClass traffic_class = get_traffic_class(datagram);
-  const auto direction = static_cast<Direction>(reader.read_u8() - 2 * static_cast<int>(traffic_class));
+  const auto direction =
+      static_cast<Direction>(reader.read_u8() - 2 * static_cast<int>(traffic_class));
   if (direction != Direction::kUplink && datagram[0] != static_cast<int>(Direction::kDownlink)) {
     return header;
   }

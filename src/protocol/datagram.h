@@ -14,8 +14,8 @@ namespace sigedge {
 enum class Direction : std::uint8_t { kUplink = 0x10, kDownlink = 0x11 };
 
 // Each class has its own queue in a proxy, which serves them in the order ordinary, path check,
-// keepalive, new route. No class therefore gains over an ordinary datagram. Twice the value is added
-// to the first byte of an uplink datagram.
+// keepalive, new route. No class therefore gains over an ordinary datagram. Twice the value is
+// added to the first byte of an uplink datagram.
 enum class TrafficClass : std::uint8_t { kOrdinary, kKeepalive, kPathCheck, kNewRoute };
 inline constexpr std::size_t kTrafficClassCount = 4;
 
@@ -61,7 +61,8 @@ class DatagramSealer {
 
   // Returns the datagram, which is in `buffer`.
   ByteView seal_datagram(const AeadKey& key, const FlowId& flow_id, const Epoch& epoch,
-                         ByteView plaintext, DatagramBuffer& buffer, TrafficClass traffic_class = {});
+                         ByteView plaintext, DatagramBuffer& buffer,
+                         TrafficClass traffic_class = {});
 
   [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
 

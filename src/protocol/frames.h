@@ -45,7 +45,7 @@ struct AckFrame {
 struct KeepaliveFrame {
   static constexpr std::uint8_t kType = 0x03;
 
-  std::uint32_t timestamp = 0;          // Opaque to the proxy.
+  std::uint32_t timestamp = 0;    // Opaque to the proxy.
   std::uint32_t list_digest = 0;  // Of the phone's route list; 0 requests no route list.
 };
 
@@ -97,8 +97,8 @@ struct CloseFrame {
   static constexpr std::uint8_t kType = 0x0a;
 };
 
-// Downlink. With echo 0, it is a prompt from `proxy_id`. In a keepalive reply to a phone that sends no
-// RouteReportFrame, it says that `proxy_id` is lost.
+// Downlink. With echo 0, it is a prompt from `proxy_id`. In a keepalive reply to a phone that sends
+// no RouteReportFrame, it says that `proxy_id` is lost.
 struct RouteAlertFrame {
   static constexpr std::uint8_t kType = 0x0b;
 
@@ -141,8 +141,8 @@ constexpr ProxyId to_min_proxy_id(ProxyTag tag) {
   return ProxyId{static_cast<std::uint64_t>(tag) << 32};
 }
 
-// Uplink, beside every KeepaliveFrame. A receiver ignores bytes after the known fields of this frame
-// and the next two.
+// Uplink, beside every KeepaliveFrame. A receiver ignores bytes after the known fields of this
+// frame and the next two.
 struct PhoneStatusFrame {
   static constexpr std::uint8_t kType = 0x11;
 
@@ -206,7 +206,7 @@ struct RoutePlanFrame {
 
   std::uint8_t route_count = 0;      // Of the list's first entries.
   bool has_traffic_classes = false;  // Every proxy accepts datagrams of any TrafficClass.
-  ProxyIdList lost_ids;              // Of the reported and planned proxies, those that no gateway reaches.
+  ProxyIdList lost_ids;  // Of the reported and planned proxies, those that no gateway reaches.
 };
 
 // Downlink, beside a ResyncFrame: the proxy's address in the IP version of the phone's datagram.
@@ -220,8 +220,8 @@ using Frame =
     std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
                  UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame,
                  RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame, AlternateRoutesFrame,
-                 LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame,
-                 RenewFrame, RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame>;
+                 LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame, RenewFrame,
+                 RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

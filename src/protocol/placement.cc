@@ -84,11 +84,10 @@ std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::si
 
 std::array<std::string_view, 2> Placement::find_route_zones(const EndpointId& endpoint) const {
   std::array<std::string_view, 2> names;
-  std::ranges::transform(
-      rank_candidates(endpoint, std::min(names.size(), zones_.size())), names.begin(),
-      [&](const Candidate& candidate) -> std::string_view {
-        return zones_[candidate.zone_index].name;
-      });
+  std::ranges::transform(rank_candidates(endpoint, std::min(names.size(), zones_.size())),
+                         names.begin(), [&](const Candidate& candidate) -> std::string_view {
+                           return zones_[candidate.zone_index].name;
+                         });
   return names;
 }
 

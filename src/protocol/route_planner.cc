@@ -51,8 +51,9 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
     for (const Candidate& candidate : ranked) {
       if (selected.size() >= (is_preferred ? target_count : required_count)) break;
       const bool is_eligible =
-          is_preferred ? candidate.is_in_share && !has_zone(selected, candidate.zone_index)
-                       : std::ranges::count(selected, candidate.proxy_id, &Candidate::proxy_id) == 0;
+          is_preferred
+              ? candidate.is_in_share && !has_zone(selected, candidate.zone_index)
+              : std::ranges::count(selected, candidate.proxy_id, &Candidate::proxy_id) == 0;
       if (!is_eligible || (!is_open(candidate) && !is_admitted(candidate, is_preferred))) continue;
       new_count += is_open(candidate) ? 0 : 1;
       selected.push_back(candidate);
@@ -116,8 +117,8 @@ void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies,
 
 RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteRequest& request) const {
   // A lost zone gets no substitute, unless the phone would be left with one route.
-  const std::size_t target_count = std::min(
-      request.max_route_count, std::max<std::size_t>(live_placement_.get_zone_count(), 2));
+  const std::size_t target_count =
+      std::min(request.max_route_count, std::max<std::size_t>(live_placement_.get_zone_count(), 2));
   Candidates ranked = live_placement_.rank_candidates(endpoint, kRouteCount);
   const std::span best(ranked.data(), std::min(target_count, ranked.size()));
   const bool is_in_place = std::ranges::all_of(best, [&](const Candidate& candidate) {

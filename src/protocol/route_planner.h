@@ -23,7 +23,8 @@ struct RouteRequest {
 
 struct RoutePlan {
   absl::InlinedVector<ProxyId, kRouteCount> proxy_ids;
-  std::size_t route_count = 0;  // Of the first ones, which the phone keeps open. The rest are spare.
+  std::size_t route_count =
+      0;  // Of the first ones, which the phone keeps open. The rest are spare.
 };
 
 // Returns the draw of `endpoint` in its round `round_number`. Successive draws are spread evenly,
@@ -37,8 +38,9 @@ class RoutePlanner {
   explicit RoutePlanner(std::span<const ProxyMember> proxies);
 
   // Returns a planner for the same members. One without an entry has the default capacity.
-  [[nodiscard]] RoutePlanner apply_reports(const std::set<ProxyId>& lost_proxies,
-                                           const std::map<ProxyId, RouteCapacity>& capacities) const;
+  [[nodiscard]] RoutePlanner apply_reports(
+      const std::set<ProxyId>& lost_proxies,
+      const std::map<ProxyId, RouteCapacity>& capacities) const;
 
   // These three include lost proxies, but not draining ones.
   [[nodiscard]] const std::map<ProxyId, ProxyMember>& get_members() const { return members_; }

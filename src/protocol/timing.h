@@ -75,8 +75,8 @@ static_assert(kStoreOperationTimeout < kHandshakeStepTimeout &&
                   kHandshakeStepTimeout + kStoreOperationTimeout < kHandshakeTimeout,
               "a failed write must end in a retry hint, not in a timeout");
 
-// Between two rounds of keepalives. A NAT's timeout often equals the interval, and timers and packets
-// can be late.
+// Between two rounds of keepalives. A NAT's timeout often equals the interval, and timers and
+// packets can be late.
 constexpr Duration compute_round_period(Duration keepalive_interval) {
   return keepalive_interval * 49 / 50;
 }

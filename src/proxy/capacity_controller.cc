@@ -52,7 +52,8 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
   const double steady_utilization = max_rate_ != 0 ? steady_rate_ / max_rate_ : 0;
-  update_share(step_s / std::max<double>(keepalive_interval_ / 1.0s, step_s), utilization, steady_utilization);
+  update_share(step_s / std::max<double>(keepalive_interval_ / 1.0s, step_s), utilization,
+               steady_utilization);
   if (is_saturated) {
     // Refusing more gains nothing once little is being admitted.
     const bool is_opening = opening_rate > (1 - kTargetUtilization) * rate;
@@ -61,7 +62,8 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
     level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0)
                         : std::max(level_ + kLevelGain * (kTargetUtilization - utilization), 2.0);
   }
-  level_ = std::clamp(level_, kMinProbability, steady_utilization < kFullUtilization ? kMaxLevel : 2);
+  level_ =
+      std::clamp(level_, kMinProbability, steady_utilization < kFullUtilization ? kMaxLevel : 2);
 }
 
 void CapacityController::update_estimate(double step_s, bool is_saturated) {
@@ -76,13 +78,15 @@ void CapacityController::update_estimate(double step_s, bool is_saturated) {
 }
 
 // Phones follow a change within one round, so the load reflects an earlier share.
-void CapacityController::update_share(double interval_count, double utilization, double steady_utilization) {
+void CapacityController::update_share(double interval_count, double utilization,
+                                      double steady_utilization) {
   followed_share_ += (share_ - followed_share_) * std::min(2 * interval_count, 1.0);
   if (steady_utilization > kHighUtilization) {
     share_ = std::clamp(followed_share_ * kFullUtilization / steady_utilization, kMinShare, share_);
   } else if (utilization < kLowUtilization) {
-    share_ = std::min({share_ + interval_count / 2, 1.0,
-                       std::max(share_, followed_share_ * kFullUtilization / (utilization + 0.01))});
+    share_ =
+        std::min({share_ + interval_count / 2, 1.0,
+                  std::max(share_, followed_share_ * kFullUtilization / (utilization + 0.01))});
   }
 }
 

@@ -9,7 +9,7 @@ namespace sigedge::proxy {
 
 // What a proxy has counted since the previous sample.
 struct LoadSample {
-  std::uint64_t packet_count = 0;  // Of those that it received and handled.
+  std::uint64_t packet_count = 0;          // Of those that it received and handled.
   std::uint64_t opening_packet_count = 0;  // The part that handshakes and new routes caused.
   // Of the TCP segments on its trunks, in both directions.
   std::uint64_t segment_count = 0;

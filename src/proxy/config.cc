@@ -100,7 +100,8 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
     config.worker.worker_count = root["workers"].read_integer<std::size_t>(
         1, kMaxWorkerCount, service::compute_default_worker_count(config.node.cpu_share));
 
-    config.worker.weight = root["weight"].read_integer<std::uint16_t>(1, 10'000, config.worker.weight);
+    config.worker.weight =
+        root["weight"].read_integer<std::uint16_t>(1, 10'000, config.worker.weight);
 
     config.handshake = read_handshake_options(root["handshake"]);
     if (!root["handshake"]["threads"].is_present()) {

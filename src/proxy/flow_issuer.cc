@@ -53,7 +53,8 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                   .expires_at = record.expires_at,
                   .keepalive = options_.keepalive,
                   .renewal_key = derive_renewal_key(*view.key_ring, flow_id),
-                  .routes = view.route_planner->make_route_list(view.route_planner->plan_routes(endpoint), phone.ip.is_ipv4())};
+                  .routes = view.route_planner->make_route_list(
+                      view.route_planner->plan_routes(endpoint), phone.ip.is_ipv4())};
   // The membership has this proxy's previous epoch until etcd reports the new one.
   for (RouteEntry& route : grant.routes.entries) {
     if (route.proxy_id == options_.proxy_id) route.epoch = view.epoch;

@@ -26,8 +26,8 @@ bool is_repeated_keepalive(const HeldDatagram& held, const HeldDatagram& datagra
   const auto get_epoch = [](ByteView bytes) {
     return decode_datagram_header(bytes).value_or(DatagramHeader{}).epoch;
   };
-  return get_traffic_class(datagram.bytes) != TrafficClass::kOrdinary && held.source == datagram.source &&
-         get_epoch(held.bytes) == get_epoch(datagram.bytes);
+  return get_traffic_class(datagram.bytes) != TrafficClass::kOrdinary &&
+         held.source == datagram.source && get_epoch(held.bytes) == get_epoch(datagram.bytes);
 }
 
 }  // namespace
@@ -59,7 +59,8 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, Identi
 
   if (load.datagrams.empty()) ++load_counts_[identity_tag];
   const TrafficClass traffic_class = get_traffic_class(datagram.bytes);
-  queue_read(flow_id, load, share, traffic_class == TrafficClass::kOrdinary || traffic_class == TrafficClass::kPathCheck);
+  queue_read(flow_id, load, share,
+             traffic_class == TrafficClass::kOrdinary || traffic_class == TrafficClass::kPathCheck);
   load.datagrams.push_back(std::move(datagram));
   return std::nullopt;
 }

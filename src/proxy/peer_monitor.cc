@@ -36,7 +36,8 @@ void PeerMonitor::set_capacity(ProxyId proxy_id, const std::optional<RouteCapaci
 }
 
 void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, const ProxyReport& report) {
-  const Reporter new_reporter{now + timing::kJoinPropagationTime, is_link_unreliable_ ? now + kReliabilityDelay / 2 : now, now};
+  const Reporter new_reporter{now + timing::kJoinPropagationTime,
+                              is_link_unreliable_ ? now + kReliabilityDelay / 2 : now, now};
   Reporter& reporter = reporters_.try_emplace(trunk_id, new_reporter).first->second;
   for (const ProxyId proxy_id : report.proxy_ids) {
     if (report.is_live) {
@@ -49,7 +50,8 @@ void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, const Proxy
 
 void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id) {
   const auto entry = reporters_.find(trunk_id);
-  if (entry != reporters_.end() && std::exchange(entry->second.heard_at, now) < now - timing::kMaxHeartbeatGap) {
+  if (entry != reporters_.end() &&
+      std::exchange(entry->second.heard_at, now) < now - timing::kMaxHeartbeatGap) {
     entry->second.reliable_at = now + kReliabilityDelay;
   }
 }
@@ -65,7 +67,8 @@ void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed
 void PeerMonitor::update_peers(MonotonicTime now) {
   if (!reporters_.empty()) {
     is_link_unreliable_ = std::ranges::none_of(reporters_, [&](const auto& entry) {
-      return entry.second.reliable_at <= now && entry.second.heard_at >= now - timing::kMaxHeartbeatGap;
+      return entry.second.reliable_at <= now &&
+             entry.second.heard_at >= now - timing::kMaxHeartbeatGap;
     });
   }
   const bool has_complete_report = std::ranges::any_of(
@@ -86,7 +89,8 @@ void PeerMonitor::update_peers(MonotonicTime now) {
   });
   if (!std::exchange(is_planner_outdated_, false) && lost_ids == lost_ids_) return;
   lost_ids_ = std::move(lost_ids);
-  route_planner_ = std::make_shared<RoutePlanner>(membership_->apply_reports(lost_ids_, capacities_));
+  route_planner_ =
+      std::make_shared<RoutePlanner>(membership_->apply_reports(lost_ids_, capacities_));
 }
 
 std::optional<ProxyId> PeerMonitor::find_proxy(ProxyTag tag) const {

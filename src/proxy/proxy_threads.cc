@@ -120,9 +120,10 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
                                    });
   };
   callbacks.is_worker_overloaded = [this] {
-    return !capacity_.admit_handshake() || std::ranges::any_of(workers_, [](const WorkerThread& worker) {
-      return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
-    });
+    return !capacity_.admit_handshake() ||
+           std::ranges::any_of(workers_, [](const WorkerThread& worker) {
+             return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
+           });
   };
   callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
                                            const FlowId& flow_id) {

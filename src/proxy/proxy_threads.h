@@ -15,8 +15,8 @@ struct ProxySockets {
 };
 
 // A proxy's worker threads, its handshake thread and the writer of its hints. They share no mutable
-// state except the epoch and the capacity, and receive everything else as posted tasks. Call every method on the
-// main thread.
+// state except the epoch and the capacity, and receive everything else as posted tasks. Call every
+// method on the main thread.
 class ProxyThreads {
  public:
   // The reference arguments must outlive the object.

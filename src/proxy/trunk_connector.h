@@ -6,8 +6,8 @@
 
 #include "net/message_channel.h"
 #include "protocol/trunk_messages.h"
-#include "proxy/trunk_addresses.h"
 #include "proxy/capacity_controller.h"
+#include "proxy/trunk_addresses.h"
 
 namespace sigedge::proxy {
 

@@ -123,14 +123,12 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
             trunks_.handle_demotion_report(now, trunk_id, report);
           },
           [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
-          [&](const ProxyReport& report) {
-            peers_.handle_report(now, trunk_id, report);
-},
-[&](const CapacityReport& report) {
-  for (const auto& [proxy_id, capacity] : report.capacities) {
-    if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
-  }
-},
+          [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
+          [&](const CapacityReport& report) {
+            for (const auto& [proxy_id, capacity] : report.capacities) {
+              if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
+            }
+          },
           [](const UnknownTrunkMessage& /*unknown*/) {},
           [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
@@ -337,7 +335,7 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
 
 bool Worker::is_link_congested() const {
   return peers_.is_link_unreliable() ||
- (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_);
+         (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_);
 }
 
 // Returns whether a flow that seems idle may be one whose keepalives do not arrive.
@@ -395,13 +393,14 @@ ProxyStatus Worker::make_status() const {
           .worker_count = static_cast<std::uint16_t>(options_.worker_count),
           .cluster_time = cluster_time_,
           .zone = options_.zone,
-          .cluster = ClusterSummary{.proxy_count = static_cast<std::uint32_t>(
-                                        view_.route_planner->get_registered_count(proxy_id_)),
-                                    .active_route_count = static_cast<std::uint8_t>(options_.route_count),
-                                    .keepalive_interval = options_.keepalive.interval},
-          .capacity = capacity_,
+          .cluster =
+              ClusterSummary{.proxy_count = static_cast<std::uint32_t>(
+                                 view_.route_planner->get_registered_count(proxy_id_)),
+                             .active_route_count = static_cast<std::uint8_t>(options_.route_count),
+                             .keepalive_interval = options_.keepalive.interval},
           .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
-          .revocation_digest = view_.revocations->digest};
+          .revocation_digest = view_.revocations->digest,
+          .capacity = capacity_};
 }
 
 }  // namespace sigedge::proxy

@@ -93,7 +93,7 @@ class Worker {
                      std::uint32_t sequence_number);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
   void answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
- bool is_new_path, FrameList& reply);
+                        bool is_new_path, FrameList& reply);
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);
   // Applies the rate limits to a datagram, and refuses a new request that exceeds them.
@@ -134,7 +134,8 @@ class Worker {
   void finish_liveness_checks();
 
   // worker_routes.cc: plans, and unprompted datagrams.
-  void add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path, FrameList& reply);
+  void add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
+                         FrameList& reply);
   void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   void use_restored_hint(const EndpointId& endpoint, ByteView frame);

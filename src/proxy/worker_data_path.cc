@@ -74,8 +74,8 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
   if (const auto reason = check_loadability(flow_id)) return count_drop(*reason);
   if (flows_.is_full()) return count_drop(DropReason::kOverload);
   const IdentityTag identity_tag = *decode_identity_tag(*view_.key_ring, flow_id, cluster_time_);
-  if (const auto reason = load_queue_.hold_datagram(
-          flow_id, identity_tag, {now_, source, copy_bytes(datagram)})) {
+  if (const auto reason =
+          load_queue_.hold_datagram(flow_id, identity_tag, {now_, source, copy_bytes(datagram)})) {
     return count_drop(*reason);
   }
   start_reads();
@@ -116,8 +116,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (!admit_frames(flow, frames)) return;
   if (source.transport == Transport::kUdp) {
     latest_datagram_at_ = now_;
-  } else if (is_link_congested() && flow.has_path &&
-             flow.path.transport == Transport::kUdp) {
+  } else if (is_link_congested() && flow.has_path && flow.path.transport == Transport::kUdp) {
     // The phone takes congestion for blocked UDP, and on TCP it would send twice the packets.
     return count_drop(DropReason::kOverload);
   } else {
@@ -219,7 +218,8 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
     reply.emplace_back(RenewFrame{});
   }
   const auto* status = find_frame<PhoneStatusFrame>(frames);
-  if (status != nullptr && status->is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
+  if (status != nullptr && status->is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint))
+    return;
 
   reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
                                          cluster_time_, is_checked_path(flow, source)});
@@ -286,8 +286,8 @@ bool Worker::is_checked_path(const Flow& flow, const PhonePath& path) const {
 
 void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
   Flow* flow = find_valid_flow(relayed.endpoint);
-  // A prompt costs the phone three datagrams, so it waits for a query. Until then, the phone's other
-  // routes serve it.
+  // A prompt costs the phone three datagrams, so it waits for a query. Until then, the phone's
+  // other routes serve it.
   if (flow == nullptr || flow->epoch_number != epoch_number_) {
     const RestoredHint* hint = flow == nullptr ? find_usable_hint(relayed.endpoint) : nullptr;
     const bool has_hint = hint != nullptr && now_ < hint->awaited_until;
@@ -322,8 +322,9 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
 void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
   const Flow* flow = find_valid_flow(query.endpoint);
   RestoredHint* hint = flow == nullptr ? find_usable_hint(query.endpoint) : nullptr;
-  PresenceReport report = flow != nullptr ? make_presence_report(*flow)
-                                          : PresenceReport{.endpoint = query.endpoint, .is_present = hint != nullptr};
+  PresenceReport report =
+      flow != nullptr ? make_presence_report(*flow)
+                      : PresenceReport{.endpoint = query.endpoint, .is_present = hint != nullptr};
   if (hint != nullptr) {
     hint->awaited_until = now_ + timing::kSendTimeout;
     use_restored_hint(query.endpoint, {});

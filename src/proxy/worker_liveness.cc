@@ -13,8 +13,7 @@ constexpr Duration kChallengeInterval = 1s;
 }  // namespace
 
 void Worker::send_liveness_challenge(const Flow& flow) {
-  send_frames(flow, flow.path, flow.window.get_highest(),
-              {PathChallengeFrame{}});
+  send_frames(flow, flow.path, flow.window.get_highest(), {PathChallengeFrame{}});
 }
 
 void Worker::start_liveness_check(const Flow& candidate) {

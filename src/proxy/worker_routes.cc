@@ -1,5 +1,5 @@
-// The part of Worker that tells phones which routes to keep. It contacts one unprompted only when it
-// drains, when the flow's cluster key is removed, and when a message waits for a resync.
+// The part of Worker that tells phones which routes to keep. It contacts one unprompted only when
+// it drains, when the flow's cluster key is removed, and when a message waits for a resync.
 
 #include <algorithm>
 

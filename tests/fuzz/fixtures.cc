@@ -31,11 +31,10 @@ SealedRecord make_sealed_record(std::uint8_t index) {
 
 FlowGrant make_flow_grant(std::uint8_t index) {
   const FlowRecord record = make_flow_record(index);
-  return {
-      .flow_id = record.flow_id,
-      .issued_at = record.created_at,
-      .expires_at = record.expires_at,
-      .routes = {.digest = 1, .entries = {{ProxyId{1}, make_address(1), Epoch{{1}}}}}};
+  return {.flow_id = record.flow_id,
+          .issued_at = record.created_at,
+          .expires_at = record.expires_at,
+          .routes = {.digest = 1, .entries = {{ProxyId{1}, make_address(1), Epoch{{1}}}}}};
 }
 
 std::vector<Bytes> make_random_inputs() {

@@ -158,7 +158,8 @@ Frame ValueGenerator::generate_frame() {
     case ProxyAddressFrame::kType:
       return ProxyAddressFrame{{.port = static_cast<std::uint16_t>(generate_index(4))}};
     case RoutePlanFrame::kType:
-      return RoutePlanFrame{static_cast<std::uint8_t>(generate_index(10)), generate_bool(),
+      return RoutePlanFrame{static_cast<std::uint8_t>(generate_index(10)),
+                            generate_bool(),
                             {ProxyId{generate_index(8)}}};
     default:
       return generate_fragment();

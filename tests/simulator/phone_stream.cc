@@ -98,7 +98,8 @@ bool PhoneStream::try_transmit(Direction direction) {
 void PhoneStream::close_stream(Duration delay) {
   const bool was_open = std::exchange(state_, State::kClosed) == State::kOpen;
   if (!was_open || !phone_.is_running()) return;
-  phone_.post_task(delay, [this] { phone_.get_process<PhoneProcess>().handle_stream_loss(destination_); });
+  phone_.post_task(delay,
+                   [this] { phone_.get_process<PhoneProcess>().handle_stream_loss(destination_); });
 }
 
 }  // namespace sigedge::simulator

@@ -5,7 +5,6 @@
 namespace sigedge::simulator {
 namespace {
 
-
 // The size of each buffer, as the time in which a worker could read it without replying.
 constexpr Duration kMessageBufferTime = 750ms;
 constexpr Duration kControlBufferTime = 50ms;

@@ -13,7 +13,7 @@ constexpr std::ptrdiff_t kMaxEntryCountBefore = 30;
 constexpr std::ptrdiff_t kMaxMessageEntryCount = 400;
 constexpr std::ptrdiff_t kMaxEntryCountAfter = 20;
 
-constexpr std::array kRouteFlagNames = {"open",    "answering", "unvalidated", "probing",
+constexpr std::array kRouteFlagNames = {"open",   "answering", "unvalidated", "probing",
                                         "missed", "failed",    "unavailable", "minority"};
 
 std::uint8_t get_route_flags(const client::Path& path) {

@@ -20,7 +20,7 @@ class PhoneHistory {
     Direction direction{};
     std::uint8_t frame_count = 0;
     std::array<std::uint8_t, kMaxFrameCount> frame_indexes{};  // In the variant `Frame`.
-    std::uint8_t flag_mask = 0;  // Bit i is the main flag of frame i.
+    std::uint8_t flag_mask = 0;                                // Bit i is the main flag of frame i.
     std::uint8_t fragment_index = 0;
     std::uint32_t message_number = 0;
     std::array<char, 11> message_prefix{};  // Up to the end of a response's status code.

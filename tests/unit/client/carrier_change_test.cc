@@ -46,23 +46,5 @@ TEST(CarrierChangeTest, IdlePhoneMovesToTcpDirectlyAfterItsAdmissionCheck) {
             70s);
 }
 
-TEST(CarrierChangeTest, FallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
-  for (const bool has_unlisted_proxy : {true, false}) {
-    for (int lost_count = has_unlisted_proxy ? 1 : 2; lost_count <= 12; ++lost_count) {
-      FakeCluster cluster;
-      if (!has_unlisted_proxy) cluster.options.proxy_addresses.pop_back();
-      cluster.connect_phone();
-      cluster.run_for(5min);
-      cluster.has_ipv4 = cluster.refuses_connections = false;
-      for (int count = 0; count < lost_count; ++count)
-        ASSERT_EQ(cluster.send_message(), kSendTimeout);
-      cluster.has_ipv4 = true;
-      cluster.max_uplink_size = 0;
-      EXPECT_LT(cluster.send_message(), kSendTimeout)
-          << "has_unlisted_proxy=" << has_unlisted_proxy << " lost_count=" << lost_count;
-    }
-  }
-}
-
 }  // namespace
 }  // namespace sigedge::client

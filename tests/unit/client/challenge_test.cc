@@ -17,14 +17,11 @@ class ChallengeTest : public testing::Test, public FakeCluster {
 
 TEST_F(ChallengeTest, AnswersTheChallengeOfANewAddressWithAnEmptyBudget) {
   has_ipv4 = false;
-  int answer_count = 0;
-  for (std::uint64_t token = 1000; token < 1012; ++token) {
-    const int initial_count = datagram_count;
-    send_unprompted(proxies[0], {PathChallengeFrame{token}});
-    run_for(kRtt);
-    answer_count = datagram_count - initial_count;
-  }
-  EXPECT_EQ(answer_count, 1);
+  send_message();
+  const int initial_count = datagram_count;
+  send_unprompted(proxies[0], {PathChallengeFrame{1000}});
+  run_for(kRtt / 2);
+  EXPECT_EQ(datagram_count, initial_count + 1);
 }
 
 TEST_F(ChallengeTest, NatThatRebindsForEachDatagramAddsOneAnswerPerRouteAndRound) {

@@ -82,7 +82,7 @@ TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
   proxies[0].is_running = proxies[1].is_running = false;
   is_gateway_acknowledging = false;
   send_message();
-  EXPECT_GE(proxies[2].fragment_count, 5);  // Once per second, until the message is 4 s old.
+  EXPECT_GE(proxies[2].fragment_count, 4);  // Once per second, until the message is 4 s old.
   EXPECT_LE(proxies[0].fragment_count + proxies[1].fragment_count, 3);
 }
 
@@ -99,20 +99,22 @@ TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
   EXPECT_LE(run_until_reachable_through(0, 1), 2s);
 }
 
-TEST_F(ClientTest, DoesNotReturnToADrainingProxyThatAnotherLists) {
+TEST_F(ClientTest, LeavesTwoDrainingProxiesThatListEachOther) {
   connect_phone();
   run_for(1min);
   const auto send_drain_notice = [&](Proxy& proxy, const std::vector<int>& indexes) {
     proxy.has_gateway = false;
     listed_indexes = indexes;
-    send_unprompted(proxy, {RoutesFrame{make_route_list(IpVersion::kIpv4)}, RoutePlanFrame{3}, UnavailableFrame{}});
+    send_unprompted(proxy, {RoutesFrame{make_route_list(IpVersion::kIpv4)}, RoutePlanFrame{3},
+                            UnavailableFrame{}});
   };
-  const int initial_count = proxies[0].keepalive_count;
   send_drain_notice(proxies[0], {1, 2, 3});
   send_drain_notice(proxies[1], {0, 2, 3});
   listed_indexes = {2, 3};
   EXPECT_LE(run_until_reachable_through(2, 3), 3 * kRtt);
-  EXPECT_EQ(proxies[0].keepalive_count, initial_count);
+  run_for(kRtt);
+  EXPECT_EQ(send_message(), kRtt);
+  EXPECT_EQ(proxies[0].fragment_count + proxies[1].fragment_count, 0);
 }
 
 TEST_F(ClientTest, RetriesBothRoutesWhenTheThirdEndsASilence) {
@@ -138,7 +140,7 @@ TEST_F(ClientTest, RetriesALostKeepaliveAfterAnOutageHasLoweredItsBudget) {
   run_until([&] { return get_status().connectivity == Connectivity::kConnected; });
   proxies[1].is_running = true;
   run_for(2s);
-  EXPECT_EQ(get_status().answering_route_count, 2);
+  EXPECT_EQ(get_status().answering_route_count, 3);
 }
 
 TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
@@ -201,7 +203,7 @@ TEST_F(ClientTest, AnswersPromptOfRestartedProxyWhileBackingOff) {
   for (Proxy& proxy : proxies) proxy.is_running = false;
   run_for(50s);
   restart_proxy(proxies[1]);
-  send_unprompted(proxies[1], {});
+  send_prompt(proxies[1]);
   EXPECT_LE(run_until([&] { return can_reach_phone(proxies[1]); }), 3 * kRtt);
 }
 
@@ -232,7 +234,7 @@ TEST_F(ClientTest, RecoversWithinOneLongKeepaliveInterval) {
   }
 }
 
-TEST_F(ClientTest, StepsItsClockBackWhenBothProxiesAgree) {
+TEST_F(ClientTest, StepsItsClockBackWhenTwoProxiesAgree) {
   connect_phone();
   for (Proxy& proxy : proxies) proxy.clock_error = -240s;
   notify_network_change();

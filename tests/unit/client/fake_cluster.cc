@@ -86,7 +86,8 @@ RouteList FakeCluster::make_route_list(IpVersion ip_version) const {
   return make_route_list(listed_indexes, ip_version);
 }
 
-RouteList FakeCluster::make_route_list(const std::vector<int>& indexes, IpVersion ip_version) const {
+RouteList FakeCluster::make_route_list(const std::vector<int>& indexes,
+                                       IpVersion ip_version) const {
   RouteList routes{.digest = 1};
   for (const int index : indexes) {
     const Proxy& proxy = proxies[index];
@@ -188,7 +189,8 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     reply.emplace_back(PathChallengeFrame{token, proxy.validated_path.has_value()});
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++proxy.keepalive_count;
-    if (find_frame<PhoneStatusFrame>(frames)->is_quiet && is_validated && proxy.has_gateway) return {};
+    if (find_frame<PhoneStatusFrame>(frames)->is_quiet && is_validated && proxy.has_gateway)
+      return {};
     ++proxy.reply_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
                                            get_cluster_time() + proxy.clock_error, is_validated});
@@ -199,6 +201,7 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     ++proxy.fragment_count;
     const auto* name = find_frame<GatewayNameFrame>(frames);
     proxy.gateway_name = name != nullptr ? std::optional(*name) : std::nullopt;
+    if (name != nullptr && name->diversion_quorum == 0) ++proxy.undivertible_count;
     latest_message_deadline = fragment->deadline;
     if (proxy.has_gateway && is_gateway_acknowledging)
       reply.emplace_back(AckFrame{fragment->message_id});
@@ -208,17 +211,22 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
 }
 
 // Plans the listed proxies that are not lost, and lists those that the phone cannot reach last.
-void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames, FrameList& reply) {
+void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames,
+                           FrameList& reply) {
   const auto* report = has_planner ? find_frame<RouteReportFrame>(frames) : nullptr;
   std::vector<int> indexes = proxy.planned_indexes.value_or(listed_indexes);
   if (report != nullptr) {
     latest_report = *report;
     std::ranges::stable_partition(indexes, [&](int index) {
-      return std::ranges::count(std::span(report->proxy_ids).subspan(report->open_count), proxies[index].id) == 0;
+      return std::ranges::count(std::span(report->proxy_ids).subspan(report->open_count),
+                                proxies[index].id) == 0;
     });
   }
-  const std::size_t lost_count = std::ranges::stable_partition(indexes, [&](int index) { return !proxies[index].is_lost; }).size();
-  const std::size_t route_count = std::min(indexes.size() - lost_count, keepalive_policy.has_standby ? admitted_route_count : 1);
+  const std::size_t lost_count = std::ranges::stable_partition(indexes, [&](int index) {
+                                   return !proxies[index].is_lost;
+                                 }).size();
+  const std::size_t route_count = std::min(indexes.size() - lost_count,
+                                           keepalive_policy.has_standby ? admitted_route_count : 1);
   indexes.resize(std::min(indexes.size(), kRouteCount));
 
   const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->list_digest;
@@ -226,7 +234,8 @@ void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const Frame
   if (digest != 0 && digest != routes.digest) reply.emplace_back(RoutesFrame{routes});
   if (find_frame<KeepalivePolicyFrame>(frames) != nullptr) {
     reply.emplace_back(KeepalivePolicyFrame{10s});
-    reply.emplace_back(AlternateRoutesFrame{make_route_list(indexes, ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4)});
+    reply.emplace_back(AlternateRoutesFrame{make_route_list(
+        indexes, ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4)});
   }
   if (report == nullptr) return;
   RoutePlanFrame plan{static_cast<std::uint8_t>(route_count), true};

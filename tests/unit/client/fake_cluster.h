@@ -40,8 +40,9 @@ class FakeCluster : private ClientOutput {
     std::uint64_t highest_sequence_number = 0;
     int keepalive_count = 0;
     int fragment_count = 0;
-    int reply_count = 0;  // Of keepalives.
-    TrafficClass traffic_class{};  // Of the latest datagram.
+    int undivertible_count = 0;                    // Of retransmitted fragments with a quorum of 0.
+    int reply_count = 0;                           // Of keepalives.
+    TrafficClass traffic_class{};                  // Of the latest datagram.
     std::optional<GatewayNameFrame> gateway_name;  // Beside the latest fragment.
   };
 
@@ -119,8 +120,10 @@ class FakeCluster : private ClientOutput {
   bool is_lost() { return static_cast<int>(random_.generate_u64() % 100) < loss_percent; }
   void answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram);
   FrameList answer_frames(Proxy& proxy, const SourcePath& source, const FrameList& frames);
-  void add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames, FrameList& reply);
-  [[nodiscard]] RouteList make_route_list(const std::vector<int>& indexes, IpVersion ip_version) const;
+  void add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames,
+                FrameList& reply);
+  [[nodiscard]] RouteList make_route_list(const std::vector<int>& indexes,
+                                          IpVersion ip_version) const;
   void send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
                      const FrameList& frames);
   Proxy* find_reachable_proxy(const SocketAddress& address);

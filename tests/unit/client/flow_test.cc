@@ -86,8 +86,8 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
                             buffer));
 }
 
-// The search of a silent flow reaches all three routes within 9 s, and ends with a budget of 2.
-std::size_t count_closes(Duration silence, Priority priority) {
+// The search of a silent flow reaches all three routes within 9 s.
+std::size_t count_closes(bool has_budget, Priority priority) {
   const ClientOptions options{.proxy_addresses = {{.port = 1}}};
   FlowGrant grant{.expires_at = ClusterTime(6h), .keepalive = {.interval = 1h}};
   for (const std::uint8_t number : {1, 2, 3}) {
@@ -97,63 +97,26 @@ std::size_t count_closes(Duration silence, Priority priority) {
   TransportRecorder output;
   PacketBudget budget;
   Flow flow({}, grant, {}, options, random, output, budget);
-  for (MonotonicTime now; now < MonotonicTime(silence); now += 100ms) {
+  for (MonotonicTime now; now < MonotonicTime(9s); now += 100ms) {
     flow.send_due_datagrams(now, false);
   }
   output.datagrams.clear();
-  flow.close_routes(MonotonicTime(silence), priority);
+  while (!has_budget && budget.try_spend(MonotonicTime(9s), Priority::kPeriodic)) {
+  }
+  flow.close_routes(MonotonicTime(9s), priority);
   return output.datagrams.size();
 }
 
 TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
-  EXPECT_EQ(count_closes(9s, Priority::kNeeded), 3);
-  EXPECT_EQ(count_closes(300s, Priority::kNeeded), 2);
+  EXPECT_EQ(count_closes(true, Priority::kPeriodic), 3);
+  EXPECT_EQ(count_closes(false, Priority::kPeriodic), 0);
 }
 
 // Expected to fail: without each CLOSE, calls would wait for a phone that has ended its flow.
 TEST(FlowTest, FinalClosesStayWithinTheBudget) {
-  EXPECT_EQ(count_closes(9s, Priority::kNone), 3);
-  const std::size_t close_count = count_closes(300s, Priority::kNone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(close_count, 2), "close_count");
-}
-
-// Returns how many keepalives a flow spends on prompts under an epoch that is no route's.
-std::size_t count_answers_to_prompts(bool has_earlier_resync) {
-  const ClientOptions options{.proxy_addresses = {{.port = 1}}};
-  const FlowGrant grant{.expires_at = ClusterTime(6h),
-                        .keepalive = {.interval = 1h},
-                        .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
-  simulator::SeededRandom random(1);
-  TransportRecorder output;
-  PacketBudget budget;
-  Flow flow({}, grant, {}, options, random, output, budget);
-  MonotonicTime now(20s);
-  DatagramSealer sealer(Direction::kDownlink, 1);
-  const auto receive_frame = [&](const Frame& frame) {
-    Bytes plaintext;
-    ByteWriter writer(plaintext);
-    writer.write_u64(0);
-    write_frame(writer, frame);
-    const Epoch epoch{{2}};
-    DatagramBuffer datagram_buffer;
-    const ByteView datagram =
-        sealer.seal_datagram(derive_traffic_key({}, Direction::kDownlink, {}, epoch), {}, epoch,
-                             plaintext, datagram_buffer);
-    PlaintextBuffer buffer;
-    EXPECT_FALSE(
-        flow.receive_datagram(now, decode_datagram_header(datagram).value(), datagram, {}, buffer));
-  };
-  if (has_earlier_resync) receive_frame(ResyncFrame{ProxyId{2}});
-  for (; now < MonotonicTime(1min); now += 100ms) {
-    receive_frame(RouteAlertFrame{ProxyId{1}});
-    flow.send_due_datagrams(now, false);
-  }
-  return output.datagrams.size();
-}
-
-TEST(FlowTest, EpochOfADroppedResyncAddsNothingToTheBudget) {
-  EXPECT_EQ(count_answers_to_prompts(true) + static_cast<int>(Change::kEpoch),
-            count_answers_to_prompts(false));
+  EXPECT_EQ(count_closes(true, Priority::kNone), 3);
+  const std::size_t close_count = count_closes(false, Priority::kNone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(close_count, 0), "close_count");
 }
 
 }  // namespace

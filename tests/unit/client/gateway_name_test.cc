@@ -54,8 +54,10 @@ TEST_F(GatewayNameTest, RepeatedMessageLeavesAGatewayThatIsNoLongerOffered) {
 }
 
 TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
-  proxies[1].offer = {false, {GatewayId{3}, GatewayId{2}}};
   connect_phone();
+  run_for(1s);
+  send_unprompted(proxies[1], {GatewayOfferFrame{false, {GatewayId{3}, GatewayId{2}}}});
+  run_for(kRtt);
   send_message();
   for (const int index : {0, 1}) {
     const GatewayNameFrame name = proxies[index].gateway_name.value();
@@ -68,7 +70,8 @@ TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
 TEST_F(GatewayNameTest, DoesNotResendBeforeTheTimeoutAfterAResync) {
   connect_phone();
   for (Proxy& proxy : proxies) restart_proxy(proxy);
-  EXPECT_EQ(send_message(), kRtt * 3 / 2 + 80ms + kRtt);
+  // The retransmission takes the third route, which needs a resync too.
+  EXPECT_EQ(send_message(), kRtt * 3 / 2 + 80ms + 2 * kRtt);
 }
 
 TEST_F(GatewayNameTest, LeavesTheMinorityOfAPartition) {
@@ -85,10 +88,11 @@ TEST_F(GatewayNameTest, LeavesTheMinorityOfAPartition) {
 
 TEST_F(GatewayNameTest, UsesTheMinorityIfTheOtherZonesAreDead) {
   connect_phone();
-  proxies[1].is_running = proxies[2].is_running = false;
+  for (const int index : {1, 2}) lose_proxy(proxies[index]);
   isolate_first_proxy();
-  run_for(3s);
-  EXPECT_EQ(send_message(), kRtt);
+  EXPECT_LT(send_message(), 4s);
+  run_for(30s);
+  EXPECT_EQ(send_message(100), kRtt);
   EXPECT_EQ(proxies[0].gateway_name.value().gateway_id, GatewayId{9});
 }
 
@@ -101,7 +105,7 @@ TEST_F(GatewayNameTest, IdlePhoneFollowsTheMinorityWithinOneRoundIfTwoZonesAreDe
   EXPECT_LT(run_until([&] { return can_reach_phone(proxies[3]); }), 30s + 5s);
 }
 
-TEST_F(GatewayNameTest, MinorityMayNotDivertARetransmissionWhileTheGatewayIsReachable) {
+TEST_F(GatewayNameTest, MinorityMayNotDivertTheFirstRetransmissions) {
   listed_indexes = {0, 1};
   connect_phone();
   isolate_first_proxy();
@@ -109,7 +113,7 @@ TEST_F(GatewayNameTest, MinorityMayNotDivertARetransmissionWhileTheGatewayIsReac
   is_gateway_acknowledging = false;
   send_message();
   EXPECT_TRUE(proxies[0].gateway_name.value().is_retransmission);
-  EXPECT_EQ(proxies[0].gateway_name.value().diversion_quorum, 0);
+  EXPECT_GE(proxies[0].undivertible_count, 1);
   EXPECT_EQ(proxies[1].gateway_name.value().diversion_quorum, 1);
 }
 

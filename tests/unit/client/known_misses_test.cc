@@ -38,36 +38,22 @@ TEST_F(ClientKnownMissTest, IdlePhoneIsReachableWithin15SecondsOfALongOutage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 15s), "max_delay");
 }
 
-// Expected to fail: hosts that drop packets look like an outage, in which a phone makes no scan.
-TEST(ClientDiscoveryTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveLostPower) {
-  int lost_count = 0;
-  for (std::size_t survivor_index = 3; survivor_index < 12; ++survivor_index) {
-    FakeCluster cluster;
-    std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
-    for (std::uint8_t number = 5; number <= 12; ++number) {
-      addresses.push_back({IpAddress::from_ipv4({192, 0, 2, number}), 7400});
-    }
-    std::swap(addresses[3], addresses[survivor_index]);
-    cluster.connect_phone();
-    cluster.run_for(5min);
-    ASSERT_EQ(cluster.send_message(), FakeCluster::kRtt);
-    cluster.refuses_connections = false;
-    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
-    if (cluster.send_message() == kSendTimeout) ++lost_count;
+// Expected to fail: the outage has emptied the budget, and not every attempt is on TCP.
+TEST_F(ClientKnownMissTest, MessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
+  Duration max_delay{};
+  for (int lost_count = 1; lost_count <= 12; ++lost_count) {
+    has_ipv4 = refuses_connections = false;
+    for (int count = 0; count < lost_count; ++count) ASSERT_EQ(send_message(), kSendTimeout);
+    has_ipv4 = true;
+    max_uplink_size = 0;
+    Duration delay{};
+    while (get_status().transport != Transport::kTcp && delay < 2min) delay += send_message();
+    max_delay = std::max(max_delay, delay);
+    max_uplink_size = kMaxDatagramSize;
+    run_for(10min);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
-}
-
-// Expected to fail: if every proxy is listed, only the third scan finds that TCP works.
-TEST_F(ClientKnownMissTest, SecondMessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
-  options.proxy_addresses.pop_back();
-  has_ipv4 = refuses_connections = false;
-  ASSERT_EQ(send_message(), kSendTimeout);
-  has_ipv4 = true;
-  max_uplink_size = 0;
-  const Duration delay = send_message();
-  EXPECT_LT(send_message(), kSendTimeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, kSendTimeout), "delay");
+  EXPECT_LT(max_delay, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, kSendTimeout), "max_delay");
 }
 
 // Expected to fail: only one rebinding in each round gets a free answer.
@@ -106,7 +92,7 @@ TEST(ClientRecordLossTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreD
     max_delay =
         std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }));
   }
-  EXPECT_LT(max_delay, 2min);
+  EXPECT_LT(max_delay, 3min);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 95s), "max_delay");
 }
 

@@ -1,4 +1,5 @@
-// P8: whatever is lost or replayed, a phone's datagrams and connection attempts stay within their bound.
+// P8: whatever is lost or replayed, a phone's datagrams and connection attempts stay within their
+// bound.
 
 #include <gtest/gtest.h>
 
@@ -110,7 +111,9 @@ TEST_F(PacketBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
 TEST_F(PacketBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsNothing) {
   const auto send_list = [&](int sender_index, const std::vector<int>& indexes) {
     listed_indexes = indexes;
-    send_unprompted(proxies[sender_index], {RoutesFrame{make_route_list(IpVersion::kIpv4)}, RoutePlanFrame{static_cast<std::uint8_t>(indexes.size())}, proxies[0].offer});
+    send_unprompted(proxies[sender_index],
+                    {RoutesFrame{make_route_list(IpVersion::kIpv4)},
+                     RoutePlanFrame{static_cast<std::uint8_t>(indexes.size())}, proxies[0].offer});
   };
   const auto run_cycle = [&] {
     send_list(1, {1, 2});
@@ -141,8 +144,8 @@ TEST_F(PacketBudgetTest, HoldsWhileOnlyTheUnusedRouteOfTheListChanges) {
   run_for(1min);
   expect_bounded_rate([&] {
     listed_indexes[2] = listed_indexes[2] == 2 ? 3 : 2;
-    send_unprompted(proxies[0],
-                    {RoutesFrame{make_route_list(IpVersion::kIpv4)}, proxies[0].offer, LossNoticeFrame{}});
+    send_unprompted(proxies[0], {RoutesFrame{make_route_list(IpVersion::kIpv4)}, proxies[0].offer,
+                                 LossNoticeFrame{}});
   });
 }
 

@@ -89,16 +89,17 @@ TEST_F(RoutePlanTest, ReportsAProxyThatOnlyItCannotReachAndGetsAnother) {
   connect_until_end_of_round();
   proxies[1].is_running = false;
   EXPECT_LT(run_until([&] { return can_reach_phone(proxies[3]); }), 5 * 30s);
-  EXPECT_THAT(std::span(latest_report.proxy_ids).subspan(latest_report.open_count), testing::ElementsAre(proxies[1].id));
+  EXPECT_THAT(std::span(latest_report.proxy_ids).subspan(latest_report.open_count),
+              testing::ElementsAre(proxies[1].id));
   proxies[1].is_running = true;
   EXPECT_LT(run_until([&] { return !can_reach_phone(proxies[3]); }, 1h), 7min);
   EXPECT_TRUE(can_reach_phone(proxies[1]));
 }
 
-TEST_F(RoutePlanTest, LostRepliesAddNoDatagrams) {
+TEST_F(RoutePlanTest, UndetectedLossOfTwoProxiesAddsNoDatagram) {
   connect_until_end_of_round();
-  max_downlink_size = 0;
-  EXPECT_LE(count_datagrams(20), 70);
+  for (Proxy& proxy : proxies) proxy.is_running = &proxy == &proxies[1];
+  EXPECT_LE(count_datagrams(20), 60);
 }
 
 TEST_F(RoutePlanTest, KeepsTwoRoutesAndOrdinaryDatagramsWithProxiesOfThePreviousRelease) {

@@ -11,7 +11,9 @@ RouteTable make_table_after_drains(ProxyId failed_id = {}) {
   for (std::uint8_t number = 1; number <= 5; ++number) {
     const ProxyId proxy_id{number};
     table.apply_route_list({.entries = {{.proxy_id = proxy_id}}});
-    table.find_route(proxy_id)->path = {.state = proxy_id == failed_id ? Path::State::kClosed : Path::State::kOpen, .is_unavailable = true};
+    table.find_route(proxy_id)->path = {
+        .state = proxy_id == failed_id ? Path::State::kClosed : Path::State::kOpen,
+        .is_unavailable = true};
   }
   return table;
 }

@@ -160,8 +160,7 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
   }
 
   proxy::GatewayTrunks& get_route_trunks(const Message& message, std::size_t route_index) {
-    const ProxyId proxy_id =
-        planner_->plan_routes(message.endpoint, {}).entries[route_index].proxy_id;
+    const ProxyId proxy_id = planner_->plan_routes(message.endpoint).proxy_ids[route_index];
     return std::ranges::find(proxies_, proxy_id, &ProxyNode::id)->trunks;
   }
 

@@ -7,8 +7,8 @@
 #include "load/test_message.h"
 #include "load/timer_wheel.h"
 #include "load/zipf_sampler.h"
-#include "protocol/flow_id.h"
 #include "protocol/datagram.h"
+#include "protocol/flow_id.h"
 #include "proxy/phone_socket.h"
 
 namespace sigedge::load {
@@ -215,7 +215,8 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
     for (std::size_t count = 0; count < kDatagramCount; ++count) {
       const int shard = random.generate_index(flow_count);
       Bytes datagram(random.select_element(sizes), shard);
-      datagram.front() = static_cast<std::uint8_t>(Direction::kUplink) + 2 * random.generate_index(2);
+      datagram.front() =
+          static_cast<std::uint8_t>(Direction::kUplink) + 2 * random.generate_index(2);
       datagram.back() = count;
       sender.queue_datagram(0, datagram);
       const std::size_t first_index =

@@ -8,9 +8,9 @@
 #include "protocol/flow_id.h"
 #include "protocol/flow_record.h"
 #include "protocol/limits.h"
-#include "protocol/route_planner.h"
 #include "protocol/renewal_proof.h"
 #include "protocol/replay_window.h"
+#include "protocol/route_planner.h"
 
 namespace sigedge {
 namespace {

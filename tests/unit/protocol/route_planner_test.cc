@@ -11,11 +11,12 @@ constexpr int kPhoneCount = 9000;
 ProxyId get_proxy_id(int index) { return make_proxy_id(fmt::format("proxy:{}", index)); }
 
 // Proxy `index` of nine is in the zone `index % 3`. Each phone follows its plan in each round.
-class RoutePlannerTest : public testing::Test {
+class FleetPlanTest : public testing::Test {
  protected:
-  RoutePlannerTest() {
+  FleetPlanTest() {
     for (int index = 0; index < 9; ++index) {
-      members_.push_back({fmt::format("proxy:{}", index), std::to_string(index % 3), {SocketAddress{}}});
+      members_.push_back(
+          {fmt::format("proxy:{}", index), std::to_string(index % 3), {SocketAddress{}}});
     }
     for (int index = 0; index < kPhoneCount; ++index) {
       phones_.push_back({make_endpoint_id(std::to_string(index), {})});
@@ -29,9 +30,12 @@ class RoutePlannerTest : public testing::Test {
     int opened_count = 0;
     for (const int end = round_number_ + round_count; round_number_ < end; ++round_number_) {
       for (auto& [endpoint, open_ids] : phones_) {
-        const RoutePlan plan = planner.plan_routes(endpoint, {.open_ids = open_ids, .draw = compute_admission_draw(endpoint, round_number_)});
+        const RoutePlan plan = planner.plan_routes(
+            endpoint,
+            {.open_ids = open_ids, .draw = compute_admission_draw(endpoint, round_number_)});
         const std::span planned_ids(plan.proxy_ids.data(), plan.route_count);
-        for (const ProxyId proxy_id : planned_ids) opened_count += 1 - std::ranges::count(open_ids, proxy_id);
+        for (const ProxyId proxy_id : planned_ids)
+          opened_count += 1 - std::ranges::count(open_ids, proxy_id);
         open_ids.assign(planned_ids.begin(), planned_ids.end());
       }
     }
@@ -39,11 +43,14 @@ class RoutePlannerTest : public testing::Test {
   }
 
   [[nodiscard]] int count_routes(int proxy_index) const {
-    return std::ranges::count_if(phones_, [&](const Phone& phone) { return std::ranges::count(phone.open_ids, get_proxy_id(proxy_index)) != 0; });
+    return std::ranges::count_if(phones_, [&](const Phone& phone) {
+      return std::ranges::count(phone.open_ids, get_proxy_id(proxy_index)) != 0;
+    });
   }
 
   [[nodiscard]] int count_phones(std::size_t route_count) const {
-    return std::ranges::count(phones_, route_count, [](const Phone& phone) { return phone.open_ids.size(); });
+    return std::ranges::count(phones_, route_count,
+                              [](const Phone& phone) { return phone.open_ids.size(); });
   }
 
   void lose_proxies(std::initializer_list<int> indexes) {
@@ -61,7 +68,7 @@ class RoutePlannerTest : public testing::Test {
   int round_number_ = 0;
 };
 
-TEST_F(RoutePlannerTest, EachPhoneKeepsOneRouteInEachZone) {
+TEST_F(FleetPlanTest, EachPhoneKeepsOneRouteInEachZone) {
   EXPECT_EQ(count_phones(3), kPhoneCount);
   for (const int zone : {0, 1, 2}) {
     EXPECT_EQ(count_routes(zone) + count_routes(zone + 3) + count_routes(zone + 6), kPhoneCount);
@@ -69,7 +76,7 @@ TEST_F(RoutePlannerTest, EachPhoneKeepsOneRouteInEachZone) {
   EXPECT_EQ(run_rounds(10), 0);
 }
 
-TEST_F(RoutePlannerTest, LostZoneGetsNoSubstituteAndReturnsWithinTwoRounds) {
+TEST_F(FleetPlanTest, LostZoneGetsNoSubstituteAndReturnsWithinTwoRounds) {
   lose_proxies({0, 3, 6});
   EXPECT_EQ(run_rounds(10), 0);
   EXPECT_EQ(count_phones(2), kPhoneCount);
@@ -79,20 +86,20 @@ TEST_F(RoutePlannerTest, LostZoneGetsNoSubstituteAndReturnsWithinTwoRounds) {
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
 
-TEST_F(RoutePlannerTest, LostProxyMovesOnlyItsOwnRoutes) {
+TEST_F(FleetPlanTest, LostProxyMovesOnlyItsOwnRoutes) {
   const int route_count = count_routes(0);
   lose_proxies({0});
   EXPECT_EQ(run_rounds(2), route_count);
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
 
-TEST_F(RoutePlannerTest, PhoneGetsASecondRouteInTheOnlyZoneAtOnce) {
+TEST_F(FleetPlanTest, PhoneGetsASecondRouteInTheOnlyZoneAtOnce) {
   lose_proxies({0, 3, 6, 1, 4, 7});
   run_rounds(1);
   EXPECT_EQ(count_phones(2), kPhoneCount);
 }
 
-TEST_F(RoutePlannerTest, ProxyAdmitsSecondRoutesBeforeThirdOnes) {
+TEST_F(FleetPlanTest, ProxyAdmitsSecondRoutesBeforeThirdOnes) {
   for (Phone& phone : phones_) phone.open_ids.resize(1);
   for (int index = 0; index < 9; ++index) capacities_[get_proxy_id(index)].admission = 0;
   EXPECT_EQ(run_rounds(5), 0);
@@ -102,7 +109,7 @@ TEST_F(RoutePlannerTest, ProxyAdmitsSecondRoutesBeforeThirdOnes) {
   EXPECT_EQ(count_phones(2), kPhoneCount);
 }
 
-TEST_F(RoutePlannerTest, RoutesFollowWeightsAndShares) {
+TEST_F(FleetPlanTest, RoutesFollowWeightsAndShares) {
   capacities_[get_proxy_id(0)].weight = 2 * RouteCapacity::kDefaultWeight;
   capacities_[get_proxy_id(1)].share = RouteCapacity::kFullShare / 2;
   run_rounds(10);
@@ -111,14 +118,15 @@ TEST_F(RoutePlannerTest, RoutesFollowWeightsAndShares) {
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
 
-TEST_F(RoutePlannerTest, LowSharesCostThirdRoutesButNoSecondOnes) {
-  for (int index = 0; index < 9; ++index) capacities_[get_proxy_id(index)].share = RouteCapacity::kFullShare / 4;
+TEST_F(FleetPlanTest, LowSharesCostThirdRoutesButNoSecondOnes) {
+  for (int index = 0; index < 9; ++index)
+    capacities_[get_proxy_id(index)].share = RouteCapacity::kFullShare / 4;
   run_rounds(10);
   EXPECT_EQ(count_phones(2) + count_phones(3), kPhoneCount);
   EXPECT_GT(count_phones(2), kPhoneCount / 2);
 }
 
-TEST_F(RoutePlannerTest, ListsLostProxiesLastAndPlansOneOnlyIfItIsIsolated) {
+TEST_F(FleetPlanTest, ListsLostProxiesLastAndPlansOneOnlyIfItIsIsolated) {
   members_.resize(3);
   lose_proxies({1});
   const RoutePlanner planner = RoutePlanner(members_).apply_reports(lost_ids_, {});

@@ -75,9 +75,9 @@ TEST(TestVectorTest, DatagramsMatch) {
 }
 
 TEST(TestVectorTest, OptionalFramesMatch) {
-  EXPECT_EQ(encode_frames({RouteAlertFrame{ProxyId{2}}, KeepalivePolicyFrame{10s},
-                           LossNoticeFrame{}}),
-            read_vector("optional_frames"));
+  EXPECT_EQ(
+      encode_frames({RouteAlertFrame{ProxyId{2}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{}}),
+      read_vector("optional_frames"));
 }
 
 TEST(TestVectorTest, ExtensionFramesMatch) {
@@ -89,7 +89,9 @@ TEST(TestVectorTest, ExtensionFramesMatch) {
 }
 
 TEST(TestVectorTest, RouteFramesMatch) {
-  EXPECT_EQ(encode_frames({RouteReportFrame{1, {ProxyId{2}, ProxyId{3}}}, RoutePlanFrame{2, true, {ProxyId{3}}}, ProxyAddressFrame{*parse_socket_address("192.0.2.1:7400")}}),
+  EXPECT_EQ(encode_frames({RouteReportFrame{1, {ProxyId{2}, ProxyId{3}}},
+                           RoutePlanFrame{2, true, {ProxyId{3}}},
+                           ProxyAddressFrame{*parse_socket_address("192.0.2.1:7400")}}),
             read_vector("route_frames"));
 }
 
@@ -161,7 +163,8 @@ RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_v
             RoutesFrame{{small_value, {{ProxyId{value}}}}}, PathChallengeFrame{value, flag}},
            {RouteAlertFrame{ProxyId{value}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{},
             AlternateRoutesFrame{{small_value, {{ProxyId{value}}}}}},
-           {MtuProbeFrame{content}, RouteReportFrame{flag, {ProxyId{value}}}, RoutePlanFrame{3, flag, {ProxyId{value}}}, ProxyAddressFrame{{.port = 1}}},
+           {MtuProbeFrame{content}, RouteReportFrame{flag, {ProxyId{value}}},
+            RoutePlanFrame{3, flag, {ProxyId{value}}}, ProxyAddressFrame{{.port = 1}}},
            {PhoneStatusFrame{to_proxy_tag(ProxyId{value}), flag},
             GatewayOfferFrame{flag, {GatewayId{small_value}}}, RenewFrame{},
             GatewayNameFrame{GatewayId{small_value}, 2, flag}},
@@ -189,8 +192,7 @@ TEST(FrameTest, RejectsInconsistentFragmentsAndTooManyFrames) {
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 2, 2, full}})));
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 2, Bytes(10)}})));
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 1, {}}})));
-  EXPECT_FALSE(
-      are_frames_valid(encode_frames(FrameList(kMaxFrameCount + 1, CloseFrame{}))));
+  EXPECT_FALSE(are_frames_valid(encode_frames(FrameList(kMaxFrameCount + 1, CloseFrame{}))));
 }
 
 TEST(DatagramStreamTest, LeavesPartialDatagramUnconsumed) {

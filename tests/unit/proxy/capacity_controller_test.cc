@@ -52,16 +52,20 @@ class CapacityTest : public testing::Test {
     }
   }
 
-  void start_proxy(int index) { proxies_[index].controller.emplace(RouteCapacity::kDefaultWeight, 30s); }
+  void start_proxy(int index) {
+    proxies_[index].controller.emplace(RouteCapacity::kDefaultWeight, 30s);
+  }
   void kill_proxy(int index) {
     proxies_[index].controller.reset();
     for (Phone& phone : phones_) {
-      phone.routes.erase(std::remove(phone.routes.begin(), phone.routes.end(), proxies_[index].id), phone.routes.end());
+      phone.routes.erase(std::remove(phone.routes.begin(), phone.routes.end(), proxies_[index].id),
+                         phone.routes.end());
     }
   }
 
   [[nodiscard]] int count_phones_with_fewer_routes(std::size_t route_count) const {
-    return absl::c_count_if(phones_, [&](const Phone& phone) { return phone.routes.size() < route_count; });
+    return absl::c_count_if(phones_,
+                            [&](const Phone& phone) { return phone.routes.size() < route_count; });
   }
 
   void run_for(int duration_s) {
@@ -73,7 +77,8 @@ class CapacityTest : public testing::Test {
         if (!proxy.controller) lost_ids.insert(proxy.id);
       }
       const RoutePlanner planner = membership_->apply_reports(lost_ids, capacities);
-      for (int index = time_s_ % kRoundS; index < kPhoneCount; index += kRoundS) run_round(planner, phones_[index]);
+      for (int index = time_s_ % kRoundS; index < kPhoneCount; index += kRoundS)
+        run_round(planner, phones_[index]);
       for (Proxy& proxy : proxies_) sample_load(proxy, kProxyCount - lost_ids.size());
     }
   }
@@ -96,27 +101,33 @@ class CapacityTest : public testing::Test {
     for (const ProxyId proxy_id : previous) has_reply |= send_packet(proxy_id);
     if (!has_reply) return;
     const RoutePlan plan = planner.plan_routes(
-        phone.endpoint, {.open_ids = previous, .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS)});
+        phone.endpoint,
+        {.open_ids = previous, .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS)});
     phone.routes.clear();
     for (const ProxyId proxy_id : std::span(plan.proxy_ids).first(plan.route_count)) {
       const bool is_open = absl::c_linear_search(previous, proxy_id);
       opened_count_ += is_open ? 0 : 1;
       // The keepalive, and then the store's reply and the challenge's answer.
-      if (is_open || (send_packet(proxy_id) && send_packet(proxy_id, 2))) phone.routes.push_back(proxy_id);
+      if (is_open || (send_packet(proxy_id) && send_packet(proxy_id, 2)))
+        phone.routes.push_back(proxy_id);
     }
   }
 
   void sample_load(Proxy& proxy, std::size_t live_count) {
-    const double offered_count = std::exchange(proxy.packet_count, 0) + kOtherPacketRate * kProxyCount / static_cast<double>(live_count);
+    const double offered_count = std::exchange(proxy.packet_count, 0) +
+                                 kOtherPacketRate * kProxyCount / static_cast<double>(live_count);
     const double opening_packet_count = std::exchange(proxy.opening_packet_count, 0);
     if (!proxy.controller) return;
     proxy.delivered_fraction = std::min(proxy.link_rate / offered_count, 1.0);
     if (proxy.delivered_fraction < 0.98) ++proxy.saturated_s;
     constexpr int kSegmentCount = 200;
-    const auto scale_count = [](double count, double fraction) { return static_cast<std::uint64_t>(count * fraction); };
-    proxy.controller->add_sample(1s, {scale_count(offered_count, proxy.delivered_fraction),
-                                      scale_count(opening_packet_count, proxy.delivered_fraction), kSegmentCount,
-                                      scale_count(kSegmentCount, 1 - proxy.delivered_fraction)});
+    const auto scale_count = [](double count, double fraction) {
+      return static_cast<std::uint64_t>(count * fraction);
+    };
+    proxy.controller->add_sample(
+        1s, {scale_count(offered_count, proxy.delivered_fraction),
+             scale_count(opening_packet_count, proxy.delivered_fraction), kSegmentCount,
+             scale_count(kSegmentCount, 1 - proxy.delivered_fraction)});
   }
 
   simulator::SeededRandom random_{1};
@@ -164,10 +175,12 @@ TEST_F(CapacityTest, SecondRoutesComeFirstAndThirdOnesReturnWithTheZone) {
 TEST(CapacityControllerTest, IgnoresOneSecondOfLossAndTheLossOfAnIdleProxy) {
   CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
   for (int second = 0; second < 60; ++second) {
-    controller.add_sample(1s, {.packet_count = 10'000, .segment_count = 100, .lost_segment_count = second % 2 * 50U});
+    controller.add_sample(
+        1s, {.packet_count = 10'000, .segment_count = 100, .lost_segment_count = second % 2 * 50U});
   }
   for (int second = 0; second < 60; ++second) {
-    controller.add_sample(1s, {.packet_count = 100, .segment_count = 100, .lost_segment_count = 50});
+    controller.add_sample(1s,
+                          {.packet_count = 100, .segment_count = 100, .lost_segment_count = 50});
   }
   EXPECT_EQ(controller.get_capacity(), RouteCapacity{});
 }

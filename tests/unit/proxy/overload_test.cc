@@ -161,7 +161,8 @@ class PhoneSocketTest : public testing::Test {
  protected:
   void send_datagrams(std::size_t count, TrafficClass traffic_class) {
     DatagramBuffer buffer;
-    const ByteView datagram = DatagramSealer(Direction::kUplink, 1).seal_datagram({}, {}, {}, Bytes(20), buffer, traffic_class);
+    const ByteView datagram = DatagramSealer(Direction::kUplink, 1)
+                                  .seal_datagram({}, {}, {}, Bytes(20), buffer, traffic_class);
     for (sent_count_ += count; count != 0; --count) phone_.send_datagram(address_, datagram);
   }
 
@@ -177,11 +178,12 @@ class PhoneSocketTest : public testing::Test {
   }
 
   PhoneSocketCallbacks make_callbacks() {
-    return {
-        [this](std::span<const ByteView>) { std::this_thread::sleep_for(batch_delay_); },
-        [this](MonotonicTime, const PhonePath&, ByteView bytes) { classes_.push_back(get_traffic_class(bytes)); },
-        [this](MonotonicTime, TrafficClass, bool has_backlog) { has_backlog_ = has_backlog; },
-        [] { return false; }};
+    return {[this](std::span<const ByteView>) { std::this_thread::sleep_for(batch_delay_); },
+            [this](MonotonicTime, const PhonePath&, ByteView bytes) {
+              classes_.push_back(get_traffic_class(bytes));
+            },
+            [this](MonotonicTime, TrafficClass, bool has_backlog) { has_backlog_ = has_backlog; },
+            [] { return false; }};
   }
 
   const SocketAddress loopback_{IpAddress::from_ipv4({127, 0, 0, 1})};

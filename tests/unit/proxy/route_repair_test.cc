@@ -17,7 +17,9 @@ std::shared_ptr<RoutePlanner> make_membership(int proxy_count) {
   return std::make_shared<RoutePlanner>(proxies);
 }
 
-std::vector<ProxyId> list_proxy_ids(const RoutePlan& plan) { return {plan.proxy_ids.begin(), plan.proxy_ids.end()}; }
+std::vector<ProxyId> list_proxy_ids(const RoutePlan& plan) {
+  return {plan.proxy_ids.begin(), plan.proxy_ids.end()};
+}
 
 std::vector<ProxyId> list_proxy_ids(const RouteList& routes) {
   std::vector<ProxyId> proxy_ids(routes.entries.size());
@@ -73,7 +75,8 @@ class RouteRepairTest : public WorkerTest {
 
   // Returns the reply to a keepalive of a phone whose routes are `routes_`.
   Reply request_plan(std::uint32_t list_digest = 1) {
-    send_from_phone(seal_frames({KeepaliveFrame{.list_digest = list_digest}, PhoneStatusFrame{}, RouteReportFrame{3, {routes_.begin(), routes_.end()}}}));
+    send_from_phone(seal_frames({KeepaliveFrame{.list_digest = list_digest}, PhoneStatusFrame{},
+                                 RouteReportFrame{3, {routes_.begin(), routes_.end()}}}));
     return replies_.back();
   }
 
@@ -121,7 +124,8 @@ TEST_F(RouteRepairTest, PlanOmitsLostProxyThatIsStillRegisteredUntilItReturns) {
 
   report_proxies(true, {routes_[1]});
   advance_time(50ms);
-  EXPECT_EQ(list_proxy_ids(request_plan(routes.digest).get_frame<RoutesFrame>().value().routes), routes_);
+  EXPECT_EQ(list_proxy_ids(request_plan(routes.digest).get_frame<RoutesFrame>().value().routes),
+            routes_);
   EXPECT_EQ(request_plan().get_frame<RoutePlanFrame>().value().route_count, 3);
 }
 

@@ -85,7 +85,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
     return seal_frames({frame});
   }
 
-  Bytes seal_frames(const FrameList& frames) {
+  Bytes seal_frames(const FrameList& frames, TrafficClass traffic_class = {}) {
     Bytes plaintext;
     ByteWriter writer(plaintext);
     for (const Frame& frame : frames) write_frame(writer, frame);
@@ -93,7 +93,8 @@ class WorkerTest : public testing::Test, public WorkerOutput {
     const AeadKey key =
         derive_traffic_key(record_.secret, Direction::kUplink, record_.flow_id, epoch);
     DatagramBuffer buffer;
-    return copy_bytes(sealer_.seal_datagram(key, record_.flow_id, epoch, plaintext, buffer));
+    return copy_bytes(
+        sealer_.seal_datagram(key, record_.flow_id, epoch, plaintext, buffer, traffic_class));
   }
 
   void send_from_phone(ByteView datagram, const PhonePath& source = kFirstPath) {

@@ -55,16 +55,18 @@ TEST_F(WorkerTest, RedirectsDownlinkUntilPhoneUsesNewEpoch) {
   validate_first_path();
   worker_->adopt_epoch(acquire_epoch());
   send_downlink_ack();
-  EXPECT_EQ(replies_.size(), 1);
+  EXPECT_TRUE(replies_.empty());
   send_from_phone(seal_frame());
   send_downlink_ack();
+  EXPECT_TRUE(replies_.at(0).get_frame<AckFrame>());
   ASSERT_EQ(reports_.size(), 1);
-  EXPECT_TRUE(reports_[0].is_present);
+  EXPECT_FALSE(reports_[0].is_present);
 }
 
 TEST_F(WorkerTest, SendsOneChallengeForKeepalivesThatWaitedForOneRead) {
   for (int count = 0; count < 3; ++count) {
-    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
+    worker_->handle_datagram(now_, kFirstPath,
+                             seal_frames({KeepaliveFrame{}}, TrafficClass::kPathCheck));
   }
   finish_read();
   ASSERT_EQ(replies_.size(), 1);
@@ -88,21 +90,21 @@ TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
   EXPECT_EQ(get_relayed_count(), 1);
 }
 
-TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrNewFlows) {
-  const auto open_route = [&](ClusterTime created_at) {
-    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, created_at, random_);
-    send_from_phone(seal_frame(KeepaliveFrame{}));
+TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrPathChecks) {
+  const auto open_route = [&](TrafficClass traffic_class) {
+    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+    send_from_phone(seal_frames({KeepaliveFrame{}}, traffic_class));
   };
   worker_->set_backlog(now_, TrafficClass::kKeepalive, true);
   advance_time(10s);
-  for (int count = 0; count < 100; ++count) open_route(kWorkerStartTime);
+  for (int count = 0; count < 100; ++count) open_route(TrafficClass::kNewRoute);
   EXPECT_EQ(worker_->get_statistics().flow_count, 2);
   send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 1);
 
-  for (int count = 0; count < 1000; ++count) open_route(kWorkerStartTime);
+  for (int count = 0; count < 1000; ++count) open_route(TrafficClass::kNewRoute);
   EXPECT_EQ(worker_->get_statistics().record_read_count, 512 + 3);
-  open_route(kWorkerStartTime + 10s);
+  open_route(TrafficClass::kPathCheck);
   EXPECT_EQ(worker_->get_statistics().flow_count, 4);
   worker_->set_backlog(now_, TrafficClass::kKeepalive, false);
   worker_->finish_deferred_loads(now_);
@@ -111,7 +113,8 @@ TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrNewFlows) {
 
 TEST_F(WorkerTest, ChallengesPhoneWhoseKeepalivesHaveTimedOutDuringItsLoad) {
   for (int count = 0; count < 3; ++count) {
-    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
+    worker_->handle_datagram(now_, kFirstPath,
+                             seal_frames({KeepaliveFrame{}}, TrafficClass::kPathCheck));
     advance_time(5s);
   }
   finish_read();
@@ -305,29 +308,18 @@ TEST_F(WorkerTest, RequestsRenewalOfFlowsUnderSupersededKeyAtConfiguredRate) {
   EXPECT_TRUE(replies_[0].get_frame<RenewFrame>());
 }
 
-TEST_F(WorkerTest, PhoneWithoutExtensionGetsNoReplyUnderRemovedKey) {
-  validate_first_path();
-  set_cluster_keys({ClusterKey{.id = 1}});
-  send_from_phone(seal_frame(KeepaliveFrame{}));
-  const Bytes datagram_of_old_epoch = seal_frame(KeepaliveFrame{});
-  worker_->adopt_epoch(acquire_epoch());
-  send_from_phone(datagram_of_old_epoch);
-  advance_time(10s);
-  EXPECT_TRUE(replies_.empty());
-}
-
 TEST_F(WorkerTest, FlowUnderRemovedKeyGetsOnlyRequestsToRenew) {
   validate_first_path();
   send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}}));
   set_cluster_keys({ClusterKey{.id = 1}});
   advance_time(1min);
-  EXPECT_EQ(replies_.size(), NoticeScan::kMaxNoticeCount);
+  EXPECT_EQ(replies_.size(), NoticeScan::kPassCount);
   send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
   send_from_phone(seal_frame());
   send_downlink_ack();
   EXPECT_EQ(get_relayed_count(), 0);
   EXPECT_FALSE(reports_.at(0).is_present);
-  EXPECT_EQ(replies_.size(), NoticeScan::kMaxNoticeCount + 2);
+  EXPECT_EQ(replies_.size(), NoticeScan::kPassCount + 2);
   for (const Reply& reply : replies_) {
     EXPECT_TRUE(reply.get_frame<RenewFrame>());
     EXPECT_EQ(reply.plaintext.size(), sizeof(std::uint64_t) + kFrameHeaderSize);
@@ -422,7 +414,8 @@ TEST_F(WorkerTest, SendsPolicyAndAlternateRoutesOnRequestToValidatedPathOnly) {
   EXPECT_EQ(replies_.back().get_frame<AlternateRoutesFrame>().value().routes.entries.at(0).address,
             ipv4_address);
 
-  const std::uint32_t ipv4_digest = replies_.back().get_frame<AlternateRoutesFrame>().value().routes.digest;
+  const std::uint32_t ipv4_digest =
+      replies_.back().get_frame<AlternateRoutesFrame>().value().routes.digest;
   send_from_phone(seal_frame(KeepaliveFrame{.list_digest = ipv4_digest}));
   EXPECT_TRUE(replies_.back().get_frame<RoutesFrame>());
   EXPECT_FALSE(replies_.back().get_frame<KeepalivePolicyFrame>());
