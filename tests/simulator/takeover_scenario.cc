@@ -68,7 +68,7 @@ void restart_proxies(World& world, FaultInjector& injector) {
   schedule_after_repair(world, injector, [&world, &injector] { restart_proxies(world, injector); });
 }
 
-// Returns whether every phone keeps a working route.
+// Returns whether P8's bound on the fleet applies: every phone has three routes, and keeps one.
 bool start_first_failure(World& world, FaultInjector& injector) {
   const Parameters& parameters = world.parameters;
   if (parameters.route_count == 3 && parameters.proxy_count >= 3 &&
@@ -84,7 +84,7 @@ bool start_first_failure(World& world, FaultInjector& injector) {
   } else {
     fail_proxies(world, injector, parameters.proxy_count - 1);
   }
-  return parameters.route_count > 1;
+  return parameters.route_count == 3;
 }
 
 }  // namespace

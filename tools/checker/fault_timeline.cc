@@ -201,7 +201,8 @@ bool FaultTimeline::covers_packet_rate(RunTime time) const {
     return change.kind == ProxyChange::Kind::kDrain && change.time <= time &&
            time <= change.time + repair_time;
   });
-  return !has_drain && !has_recent(overloads_, kOverloadRecoveryTime) &&
+  return topology_.route_count == kRouteCount && !has_drain &&
+         !has_recent(overloads_, kOverloadRecoveryTime) &&
          !has_recent(gateway_outages_, repair_time);
 }
 

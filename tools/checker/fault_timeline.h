@@ -132,8 +132,9 @@ class FaultTimeline {
                                                       Duration backlog_time = {}) const;
   [[nodiscard]] RunTime compute_third_route_deadline(RunTime time,
                                                      Duration backlog_time = {}) const;
-  // Returns whether P8's bound on the fleet's rate applies at `time`: no overload or outage of the
-  // gateways has recently interrupted the phones' routes, and no drain is moving them.
+  // Returns whether P8's bound on the fleet's rate applies at `time`: phones keep three routes, no
+  // overload or outage of the gateways has recently interrupted the phones' routes, and no drain is
+  // moving them.
   [[nodiscard]] bool covers_packet_rate(RunTime time) const;
   // The intervals in which a proxy may be unable to read a record.
   [[nodiscard]] const std::vector<Interval>& get_store_outages() const { return store_outages_; }
