@@ -36,12 +36,13 @@ class PacketBudget {
     surplus_expires_at_ = now + std::min(kMaxSurplusLifetime, 3 * token_period_);
   }
 
-  // Returns the first time from `now` at which try_spend() succeeds, or kNoDeadline if that is not
-  // before the next round.
-  [[nodiscard]] MonotonicTime get_spending_time(MonotonicTime now, Priority priority) const {
+  // Returns the first time from `now` at which `token_count` can be spent, or kNoDeadline if that
+  // is not before the next round.
+  [[nodiscard]] MonotonicTime get_spending_time(MonotonicTime now, Priority priority,
+                                                int token_count = 1) const {
     if (priority == Priority::kNone || now == kNoDeadline) return kNoDeadline;
-    if (has_surplus(now)) return now;
-    const MonotonicTime time = get_empty_time(now) + token_period_;
+    if (has_surplus(now, token_count)) return now;
+    const MonotonicTime time = get_empty_time(now) + token_period_ * token_count;
     const bool leaves_reserve = priority == Priority::kPeriodic ||
                                 time + token_period_ * static_cast<int>(priority) <= next_round_at_;
     return leaves_reserve ? std::max(now, time) : kNoDeadline;
@@ -49,12 +50,16 @@ class PacketBudget {
 
   [[nodiscard]] bool try_spend(MonotonicTime now, Priority priority) {
     if (get_spending_time(now, priority) > now) return false;
-    if (has_surplus(now)) {
+    spend_token(now);
+    return true;
+  }
+
+  void spend_token(MonotonicTime now) {
+    if (has_surplus(now, 1)) {
       --surplus_;
     } else {
       empty_at_ = get_empty_time(now) + token_period_;
     }
-    return true;
   }
 
  private:
@@ -62,8 +67,8 @@ class PacketBudget {
   static constexpr double kTokensPerInterval = 3.48;
   static constexpr Duration kMaxSurplusLifetime = 10s;
 
-  [[nodiscard]] bool has_surplus(MonotonicTime now) const {
-    return surplus_ != 0 && now < surplus_expires_at_;
+  [[nodiscard]] bool has_surplus(MonotonicTime now, int token_count) const {
+    return surplus_ >= token_count && now < surplus_expires_at_;
   }
   [[nodiscard]] MonotonicTime get_empty_time(MonotonicTime now) const {
     return std::max(empty_at_, now - token_period_ * static_cast<int>(kCapacity));

@@ -61,6 +61,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     return false;
   }
   const bool is_new_carrier = carrier != carrier_;
+  if (is_new_carrier && carrier.transport == Transport::kTcp && challenge != nullptr)
+    budget_.spend_token(now);
   if (!record_reply(now, route, carrier, challenge != nullptr || reply != nullptr)) return false;
   if (is_new_carrier && challenge != nullptr) budget_.add_change(now, Change::kRoutes);
   const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
@@ -343,7 +345,7 @@ std::size_t PathModel::count_working_routes() const {
 void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                                    PathOutput& output) {
   record_timeouts(now);
-  if (round_deadline_ <= now) start_round(now, has_pending_messages);
+  if (round_deadline_ <= now) start_round(now);
   next_deadline_ = round_deadline_;
   if (const auto fallback = search_.take_fallback(now, next_deadline_)) {
     change_carrier(fallback->carrier);
@@ -359,7 +361,14 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
     const Path& path = routes_[index].path;
     return std::tuple(path.state != State::kOpen, path.is_isolated(), -path.reply_age);
   });
-  for (const std::uint8_t index : indexes) serve_route(now, routes_[index], output);
+  // Retransmissions try each route for free, so the round leaves its tokens to the search.
+  const bool defers_round =
+      search_.is_silent() && has_pending_messages && carrier_.transport == Transport::kUdp;
+  for (const std::uint8_t index : indexes) {
+    const Path& path = routes_[index].path;
+    if (!defers_round || path.due != Priority::kPeriodic || path.state != State::kOpen)
+      serve_route(now, routes_[index], output);
+  }
 
   if (!search_.is_silent()) {
     check_size(now, output);
@@ -385,7 +394,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   }
 }
 
-void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
+void PathModel::start_round(MonotonicTime now) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
   budget_.start_round(now, interval_.get_interval(), round_deadline_);
@@ -397,10 +406,8 @@ void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
     size_check_ = Priority::kNeeded;  // TCP may only have been the first to answer.
   }
   routes_.remove_unused_routes();
-  // A silent flow leaves one keepalive to the search, or all while its fragments stand for them.
+  // A silent flow leaves one keepalive to the search.
   std::size_t keepalive_count = search_.is_silent() ? kRouteCount - 1 : kRouteCount;
-  if (search_.is_silent() && has_pending_messages && carrier_.transport == Transport::kUdp)
-    keepalive_count = 0;
   for (const std::uint8_t index : rank_routes(routes_)) {
     Path& path = routes_[index].path;
     if (get_standing(routes_[index]) == Standing::kSpare) {

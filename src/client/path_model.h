@@ -66,7 +66,7 @@ class PathModel {
   [[nodiscard]] bool is_trusted(const Route& route) const;
   [[nodiscard]] std::size_t count_working_routes() const;
 
-  void start_round(MonotonicTime now, bool has_pending_messages);
+  void start_round(MonotonicTime now);
   void open_required_routes(MonotonicTime now);
   void serve_route(MonotonicTime now, Route& route, PathOutput& output);
   void check_size(MonotonicTime now, PathOutput& output);

@@ -26,6 +26,8 @@ constexpr auto kSteps = std::to_array<Step>({{0},
                                              {kDiscovery, false, true},
                                              {kDiscovery}});
 constexpr int kAttemptsAfterAdmission = 4;
+// A shorter silence is common, and must leave the next round its tokens.
+constexpr Duration kRadioGap = 3s;
 
 }  // namespace
 
@@ -72,23 +74,42 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
   // Otherwise congestion or an outage is the likely cause, and a whole fleet is searching.
   const bool is_urgent = has_messages || is_admitted_ || is_new_network_;
   const int backoff_count = attempt_count_ - (is_urgent ? static_cast<int>(kSteps.size()) : 0);
+  std::uint16_t next_step_number = step_number_;
+  const Attempt attempt = select_attempt(context, is_urgent, next_step_number);
   const bool is_on_udp = carrier.transport == Transport::kUdp;
-  const Priority priority = has_messages || is_admitted_ ? Priority::kPeriodic
-                            : is_discovery_due_ || (!is_on_udp && attempt_count_ == 0)
-                                ? Priority::kNeeded
-                                : Priority::kOptional;
+  // The second token is spent if the connection is established, and its keepalive sent.
+  const int token_count = is_on_udp && attempt.carrier.transport == Transport::kTcp ? 2 : 1;
+  const bool is_needed = has_messages || is_discovery_due_ || (!is_on_udp && attempt_count_ == 0);
+  const Priority priority = is_needed ? Priority::kNeeded : Priority::kOptional;
+  const MonotonicTime unreserved_at = is_admitted_   ? now
+                                      : has_messages ? std::max(now, silent_since_ + kRadioGap)
+                                                     : kNoDeadline;
   const MonotonicTime due_at =
       std::max(attempted_at_ + (has_messages ? timeout_ : compute_backoff(timeout_, backoff_count)),
-               budget.get_spending_time(now, priority));
-  if (due_at > now || !budget.try_spend(now, priority)) {
+               std::min(budget.get_spending_time(now, priority, token_count),
+                        budget.get_spending_time(unreserved_at, Priority::kPeriodic, token_count)));
+  if (due_at > now) {
     deadline = std::min(deadline, due_at);
     return {};
   }
+  budget.spend_token(now);
+  step_number_ = next_step_number;
+  is_discovery_due_ = false;
+  ++attempt_count_;
+  attempted_at_ = now;
+  timeout_ = (attempt.route != nullptr ? attempt.route->path : Path{}).get_probe_timeout();
+  deadline = std::min(deadline, now + timeout_);
+  return attempt;
+}
 
+PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_urgent,
+                                               std::uint16_t& step_number) const {
+  const auto& [now, options, routes, output, budget, carrier, interval, has_messages] = context;
+  const bool is_on_udp = carrier.transport == Transport::kUdp;
   Attempt attempt{.carrier = carrier};
-  for (bool is_eligible = std::exchange(is_discovery_due_, false); !is_eligible;) {
-    const std::size_t pass_number = step_number_ / kSteps.size();
-    const Step step = kSteps[step_number_++ % kSteps.size()];
+  for (bool is_eligible = is_discovery_due_; !is_eligible;) {
+    const std::size_t pass_number = step_number / kSteps.size();
+    const Step step = kSteps[step_number++ % kSteps.size()];
     attempt = {.carrier = carrier};
     if (step.route_index != kDiscovery && routes.size() != 0) {
       attempt.route = &routes[(step.route_index + 2 * pass_number) % routes.size()];
@@ -106,14 +127,10 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
     // A waiting message's retransmissions repeat these steps on UDP. On TCP, a connection repeats
     // its latest datagram.
     const bool is_repetition =
-        is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number_ == 1;
+        is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number == 1;
     if (is_plain && !step.changes_transport && is_repetition) continue;
     is_eligible = is_plain || is_urgent || now - silent_since_ > interval * 7 / 8;
   }
-  ++attempt_count_;
-  attempted_at_ = now;
-  timeout_ = (attempt.route != nullptr ? attempt.route->path : Path{}).get_probe_timeout();
-  deadline = std::min(deadline, now + timeout_);
   return attempt;
 }
 

@@ -53,6 +53,9 @@ class PathSearch {
   [[nodiscard]] MonotonicTime get_silence_deadline(Duration silence_timeout) const;
 
  private:
+  // Advances `step_number` past the returned attempt.
+  Attempt select_attempt(const Context& context, bool is_urgent, std::uint16_t& step_number) const;
+
   MonotonicTime silent_since_ = kNoDeadline;
   std::optional<Fallback> fallback_;
   MonotonicTime attempted_at_;

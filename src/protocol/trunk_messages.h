@@ -268,10 +268,11 @@ struct UnknownTrunkMessage {
   ByteView encoding;
 };
 
-using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
-                                  PresenceReport, ProxyReport, CapacityReport, DivertedFrame, DetourReport,
-                                  DetouredFrame, DelayProbe, Ping, AdmissionLevel, DemotionReport,
-                                  ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
+using TrunkMessage =
+    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
+                 ProxyReport, CapacityReport, DivertedFrame, DetourReport, DetouredFrame,
+                 DelayProbe, Ping, AdmissionLevel, DemotionReport, ReturnedFrame, LocationNotice,
+                 GatewayTime, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

@@ -69,7 +69,7 @@ struct Flow {
   std::uint8_t identity_size = 0;
   std::array<char, 7> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 200,
+static_assert(sizeof(Flow) == 208,
               "a cluster has three flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

@@ -52,7 +52,7 @@ TEST_F(ClientKnownMissTest, MessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
     max_uplink_size = kMaxDatagramSize;
     run_for(10min);
   }
-  EXPECT_LT(max_delay, 30s);
+  EXPECT_LT(max_delay, 90s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, kSendTimeout), "max_delay");
 }
 

@@ -27,12 +27,12 @@ std::vector<ProxyId> list_proxy_ids(const RouteList& routes) {
   return proxy_ids;
 }
 
-TEST(PeerMonitorTest, OnePunctualTrunkDoesNotHideThatTheOthersAreLateInTurn) {
+TEST(PeerMonitorTest, LinkIsUnreliableOnceEveryTrunkHasBeenLate) {
   PeerMonitor monitor(get_proxy_id(0));
   monitor.set_membership(make_membership(3));
   MonotonicTime now(1h);
   for (const TrunkId trunk_id : {1, 2, 3}) monitor.handle_report(now, trunk_id, {true});
-  for (const TrunkId late_trunk_id : {0, 1, 0, 2, 0}) {
+  for (const TrunkId late_trunk_id : {0, 1, 0, 2, 0, 3}) {
     EXPECT_FALSE(monitor.is_link_unreliable());
     now += 500ms;
     for (const TrunkId trunk_id : {1, 2, 3}) {
