@@ -263,10 +263,12 @@ bool PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
 
 void PathModel::record_timeouts(MonotonicTime now) {
   bool has_timeout = false;
+  bool has_lost_keepalive = false;
   for (Route& route : routes_) {
     Path& path = route.path;
     if (path.reply_deadline > now) continue;
     has_timeout = true;
+    has_lost_keepalive |= path.is_probing;
     path.reply_deadline = idle_since_ = kNoDeadline;
     increment_count(path.timeout_count);
     if (std::exchange(path.is_probing, false) && !std::exchange(path.has_missed_round, true)) {
@@ -294,7 +296,7 @@ void PathModel::record_timeouts(MonotonicTime now) {
   }
   if (!is_silent) return;
   // If keepalives are lost too, then lost MTU probes say nothing about their size.
-  if (carrier_.transport == Transport::kUdp && size_deadline_ != kNoDeadline) {
+  if (has_lost_keepalive && carrier_.transport == Transport::kUdp && size_deadline_ != kNoDeadline) {
     size_deadline_ = kNoDeadline;
     lost_probe_count_ = 0;
   }

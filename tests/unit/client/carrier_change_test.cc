@@ -46,5 +46,20 @@ TEST(CarrierChangeTest, IdlePhoneMovesToTcpDirectlyAfterItsAdmissionCheck) {
             70s);
 }
 
+TEST(CarrierChangeTest, BusyPhoneMovesToTcpWhenTheMtuShrinks) {
+  for (Duration period = 100ms; period < 3s; period += 170ms) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.run_for(5min + 10 * period);
+    cluster.max_uplink_size = cluster.max_downlink_size = 700;
+    Duration elapsed{};
+    while (elapsed < 1min && cluster.get_status().transport == Transport::kUdp) {
+      cluster.submit_message(1000);
+      elapsed += cluster.run_until([&] { return cluster.get_status().transport == Transport::kTcp; }, period);
+    }
+    EXPECT_LT(elapsed, 5s) << "period_ms=" << period / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace sigedge::client

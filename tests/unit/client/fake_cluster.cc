@@ -30,6 +30,11 @@ Duration FakeCluster::send_message(std::size_t size) {
   return run_until([&] { return acknowledged_number_ == number; }, kSendTimeout);
 }
 
+void FakeCluster::submit_message(std::size_t size) {
+  (void)client_.send_message(get_time(), Bytes(size));
+  run_timers();
+}
+
 void FakeCluster::send_unprompted(const Proxy& proxy, const FrameList& frames) {
   send_downlink(proxy, {mapping_number}, proxy.highest_sequence_number, frames);
 }

@@ -55,6 +55,7 @@ class FakeCluster : private ClientOutput {
   Duration run_until(const std::function<bool()>& condition, Duration timeout = 5min);
   // Returns the time until the message was acknowledged.
   Duration send_message(std::size_t size = 500);
+  void submit_message(std::size_t size);
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
   void send_prompt(const Proxy& proxy);
   void notify_network_change();
