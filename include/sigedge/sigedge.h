@@ -103,7 +103,7 @@ typedef struct sigedge_status {
   sigedge_state state;
   sigedge_transport transport;
   const char* proxy;               /* "IP:PORT" of the serving proxy; "" unless connected. */
-  unsigned answering_route_count;  /* 2 or more means that a standby proxy is ready. */
+  unsigned answering_route_count;  /* Normally 3. From 2, one proxy may fail. */
   uint64_t handshake_count;        /* Successful handshakes, including renewals. */
   uint64_t dropped_datagram_count; /* Received but rejected, for example as forged or replayed. */
   uint64_t dropped_fragment_count; /* Authentic, but expired, inconsistent or over a limit. */
