@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness.client_phones import PhoneFactory
-from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.library_phone import EventType, LibraryPhone, open_tcp_core
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.python_phone import PythonPhone
 from harness.sip_socket import complete_transaction, register_phone
@@ -143,3 +143,32 @@ def test_each_route_follows_a_new_address(start_cluster, is_notified):
         for proxy in cluster.proxies[:2]:
             proxy.pause()
         check_transaction(core, phone, binding.make_request(core))
+
+
+@run_in_network_namespace
+def test_radio_gaps_do_not_move_a_busy_phone_to_tcp(start_cluster):
+    cluster = start_fixed_cluster(start_cluster)
+    with open_phone(cluster) as (phone, core, _):
+        for gap_s in (1.2, 2, 2.8):
+            drop_packets(f"th {TO_PROXIES}", f"th {FROM_PROXIES}")
+            phone.send_message(request := phone.make_request("ACK"))
+            time.sleep(gap_s)
+            drop_packets()
+            core.receive_message(like=request)
+            wait_until(lambda: phone.get_status().state == "connected", "a route answers")
+            assert phone.get_status().transport == "udp"
+
+
+@run_in_network_namespace
+def test_busy_phone_moves_to_tcp_when_the_mtu_shrinks(start_cluster):
+    cluster = start_fixed_cluster(start_cluster)
+    with open_phone(cluster) as (phone, core, _):
+        drop_packets(*(f"udp length > 700 udp {ports}" for ports in (TO_PROXIES, FROM_PROXIES)))
+        deadline = time.monotonic() + MAX_TAKEOVER_S
+        # Every route has a fragment that times out, although keepalives would pass.
+        while phone.get_status().transport == "udp":
+            assert time.monotonic() < deadline
+            phone.send_message(phone.make_request("ACK").pad_to_size(1000))
+            time.sleep(0.1)
+        wait_until(lambda: phone.send_results, "a send has ended")
+        assert EventType.SEND_FAILED not in phone.send_results.values()
