@@ -41,19 +41,51 @@ def test_messages_arrive_intact_in_both_directions(shared_cluster, connect_phone
             phone.send_message(SipMessage(bytes(size)))
 
 
-def test_concurrent_sends_beyond_the_send_queue_all_arrive(shared_cluster, connect_phone):
-    async def send_requests():
-        await asyncio.gather(*(phone.client.send_message(request.data) for request in requests))
+def start_sends(phone, requests):
+    """Return a future of each send's exception, or None."""
 
-    phone = connect_phone(shared_cluster)
+    async def send_requests():
+        sends = (phone.client.send_message(request.data) for request in requests)
+        return await asyncio.gather(*sends, return_exceptions=True)
+
+    return asyncio.run_coroutine_threadsafe(send_requests(), phone.loop)
+
+
+def test_concurrent_sends_beyond_the_send_queue_all_arrive(start_cluster, connect_phone):
+    overrides = {"proxy.flow.datagram_burst": 100_000}
+    phone = connect_phone(start_cluster(core_transport="tcp", overrides=overrides))
     requests = [phone.make_request().pad_to_size(60_000) for _ in range(300)]
-    sends = asyncio.run_coroutine_threadsafe(send_requests(), phone.loop)
+    sends = start_sends(phone, requests)
     call_ids = {request.get_value("Call-ID") for request in requests}
     while call_ids:
         request = phone.core.receive_message()
         phone.core.send_message(request.make_response(), phone.core.last_source)
         call_ids.discard(request.get_value("Call-ID"))
-    sends.result()
+    assert set(sends.result()) == {None}
+
+
+def test_refused_request_gets_503_and_never_arrives(start_cluster, connect_phone):
+    overrides = {"proxy.flow.datagram_burst": 50, "proxy.flow.datagram_rate_per_s": 50}
+    phone = connect_phone(start_cluster(core_transport="tcp", overrides=overrides))
+    messages = [phone.make_request() for _ in range(80)]
+    requests = {message.get_value("Call-ID"): message for message in messages}
+    sends = start_sends(phone, requests.values())
+    received_ids = set()
+    with contextlib.suppress(TimeoutError):
+        while True:
+            received_ids.add(phone.core.receive_message(timeout_s=2).get_value("Call-ID"))
+    refused_ids = {
+        call_id
+        for call_id, error in zip(requests, sends.result())
+        if isinstance(error, sigedge.MessageRefusedError)
+    }
+    assert refused_ids and not refused_ids & received_ids
+    responses = [phone.receive_message() for _ in refused_ids]
+    assert {(item.get_value("Call-ID"), item.status_code) for item in responses} == {
+        (call_id, 503) for call_id in refused_ids
+    }
+    with pytest.raises(sigedge.MessageRefusedError):
+        phone.send_message(requests[min(refused_ids)])
 
 
 def test_unread_messages_are_bounded_and_none_is_lost(shared_cluster, connect_phone):
