@@ -65,9 +65,9 @@ def test_concurrent_sends_beyond_the_send_queue_all_arrive(start_cluster, connec
 
 
 def test_refused_request_gets_503_and_never_arrives(start_cluster, connect_phone):
-    overrides = {"proxy.flow.datagram_burst": 50, "proxy.flow.datagram_rate_per_s": 50}
+    overrides = {"proxy.flow.datagram_burst": 64, "proxy.flow.datagram_rate_per_s": 64}
     phone = connect_phone(start_cluster(core_transport="tcp", overrides=overrides))
-    messages = [phone.make_request() for _ in range(80)]
+    messages = [phone.make_request() for _ in range(100)]
     requests = {message.get_value("Call-ID"): message for message in messages}
     sends = start_sends(phone, requests.values())
     received_ids = set()
