@@ -44,14 +44,14 @@ def read_resident_bytes(node: Node) -> int:
     return 1024 * int(re.findall(r"RssAnon:\s*(\d+)", status)[0])
 
 
-def measure_start(node: Node) -> tuple[float, int]:
+def measure_start(node: Node, settling_time_s: float = 2) -> tuple[float, int]:
     """Return the time from the start of a new process until it is ready, and its memory."""
     node.kill()
     start_time = time.monotonic()
     node.restart(wait=False)
     wait_until(node.is_ready, f"{node} is ready", TIMEOUT_S, interval_s=0.005)
     duration_s = time.monotonic() - start_time
-    time.sleep(2)
+    time.sleep(settling_time_s)
     return duration_s, read_resident_bytes(node)
 
 
@@ -152,7 +152,7 @@ def measure_crl(cluster: Cluster, count: int) -> None:
     empty_s, empty_bytes = measure_start(proxy)
     setting = f'phone_crl = "{crl_path}"\nphone_authority ='
     proxy.config_path.write_text(proxy.config_path.read_text().replace("phone_authority =", setting))
-    start_s, start_bytes = measure_start(proxy)
+    start_s, start_bytes = measure_start(proxy, settling_time_s=20)  # The allocator returns pages.
     proxy.send_signal(signal.SIGHUP)
     reload_s = measure_duration_s(lambda: proxy.wait_for_log("credentials reloaded"))
     print(

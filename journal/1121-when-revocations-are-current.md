@@ -26,7 +26,7 @@ etcd no longer has the revocations, only the signed version of the latest. While
 state directory would have admitted every revoked phone, where 0.4.0 recovered them from etcd. Now proxies wait, and `cluster init` or `cluster up` supplies the plan's copy.
 
 A disk is *intact* if the status change times of its record files equal those that a current process noted after its last write. No program can set that time, so `cp`, `tar`, `rsync`
-and every other restoration of files shows, as does an empty directory. A process that is neither current nor intact notes nothing, so a second restart does not help it. Plain
+and every other copy shows, as does an empty directory. Renaming a whole directory back does not: it is a snapshot. A process that is neither current nor intact notes nothing, so a second restart does not help it. Plain
 `cluster init` no longer vouches for its plan, which may be old. That fixes the three tests of row 1: the proxy waits, and denies the phone once the third zone returns.
 
 ## What remains, and why no rule removes both
@@ -47,6 +47,13 @@ restores one can remove the rest by touching a file. To choose waiting, delete t
 
 Rejected: a counter that each store writes to its disk and to etcd would reveal snapshots too, except those taken as etcd failed. It costs a write per store and interval for ever, and the pair above remains.
 Requiring etcd for confirmation would break the promise that a stolen node's key cannot block a revocation ([0351](0351-records-without-etcd.md)).
+
+## What another engineer (a model) found on the real programs
+
+- While proxies rightly waited for a lost revocation, a command from an older plan wrote a higher version, which hid the loss. It now refuses unless a current node has answered.
+- A copy of the plan that lacks a node, which is also unregistered because it is paused, does not wait for that node, as in 0.4.0. That node is current by mistake until it reaches a store, which it needs
+  for a handshake too, and within a second of that it has the change. Gateways refuse the phone meanwhile.
+- The simulator's profile `control` runs `RecordReplica` with backups, outages of etcd and clock faults, and found no wrong answer.
 
 ## Wrong guesses
 

@@ -171,10 +171,9 @@ Result<std::set<std::string>> list_identity_aliases(const std::set<std::string>&
 
 std::string describe_revocation(cluster::AdminConnection& admin,
                                 const std::set<std::string>& aliases) {
-  if (const Result<> result = admin.control.read_records(); !result)
-    return fmt::format("may be revoked: {}", result.error().message);
-  if (admin.control.get_records().lacks_latest_revocation())
-    return "may be revoked: neither the plan nor a node that answers has the latest revocation";
+  Result<> result = admin.control.read_records();
+  if (result) result = admin.control.check_revocations_complete();
+  if (!result) return fmt::format("may be revoked: {}", result.error().message);
   const Revocations& revocations = admin.control.get_records().get_revocations();
   std::set<std::string> serials;
   std::set<std::string> blocked_aliases;

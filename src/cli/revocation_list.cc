@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
 
+#include "base/phone_uri.h"
 #include "base/quote.h"
 #include "cli/identity_aliases.h"
 #include "net/file.h"
@@ -43,8 +45,22 @@ Result<> add_changes(const std::set<std::string>& domains, const RevocationArgum
   return {};
 }
 
-// A line is IDENTITY [serial=HEX [expires=DATE]]. A common name can have spaces, so text that
-// resembles another layout is an error: as an identity, it would revoke nobody.
+// Almost any text can be a common name, so another layout or a bare serial number would be accepted
+// and revoke nobody. list_identity_aliases() checks addresses and numbers.
+bool is_unambiguous_identity(const std::string& text) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || !absl::ascii_isascii(character) ||
+           std::strchr("._-", character) != nullptr;
+  };
+  if (text.ends_with('>')) return true;
+  if (text.empty() || text.find(',') != std::string::npos) return false;
+  if (has_phone_uri_scheme(text) || text.starts_with('+') || text.find('@') != std::string::npos)
+    return true;
+  const bool is_serial = text.size() >= 8 && !std::ranges::all_of(text, absl::ascii_isdigit) &&
+                         net::parse_serial_number(text);
+  return !is_serial && std::ranges::all_of(text, is_name_character);
+}
+
 Result<RevocationArguments> parse_line(std::string line) {
   RevocationArguments target;
   for (auto [key, value] : {std::pair("expires=", &target.expiry), {"serial=", &target.serial}}) {
@@ -54,17 +70,10 @@ Result<RevocationArguments> parse_line(std::string line) {
     line.resize(index);
     absl::StripTrailingAsciiWhitespace(&line);
   }
-  const std::string last_word = line.substr(line.find_last_of(" \t,") + 1);
-  const bool is_phone_number = std::ranges::all_of(line, absl::ascii_isdigit);
-  const bool has_bare_serial =
-      last_word.size() >= 8 && !is_phone_number && net::parse_serial_number(last_word);
-  const bool has_columns = line.find(',') != std::string::npos && !line.ends_with('>');
-  if (line.empty() || has_bare_serial || has_columns || line.find("serial=") != std::string::npos ||
-      line.find("expires=") != std::string::npos) {
+  if (!is_unambiguous_identity(line)) {
     return Error{
-        "expected IDENTITY [serial=HEX [expires=DATE]]; give a name that has a comma or resembles "
-        "a serial number "
-        "as <NAME>, and serial numbers alone in tls.phone_crl"};
+        "expected IDENTITY [serial=HEX [expires=DATE]]; give a name that has spaces or punctuation "
+        "or resembles a serial number as <NAME>, and serial numbers alone in tls.phone_crl"};
   }
   target.target = std::move(line);
   return target;
@@ -89,7 +98,7 @@ Result<RevocationList> read_revocation_list(const cluster::Plan& plan,
   std::size_t target_count = 0;
   for (absl::string_view line : absl::StrSplit(*text, '\n')) {
     ++line_number;
-    line = absl::StripAsciiWhitespace(line);
+    line = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xef\xbb\xbf"));
     if (line.empty() || line.front() == '#') continue;
     const Result<RevocationArguments> target = parse_line(std::string(line));
     if (const Result<> added = target ? add_changes(*domains, *target, list) : target.error();

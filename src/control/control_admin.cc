@@ -429,8 +429,17 @@ Result<> ControlAdmin::read_records(bool needs_store) {
                     etcd_entries.error().message);
 }
 
+Result<> ControlAdmin::check_revocations_complete() const {
+  if (!state_->replica.has_lost_revocation()) return {};
+  return Error{
+      "neither this plan nor a node that answers has the latest revocation; start the other nodes, "
+      "or run `sigedge cluster init` with the current plan, or with --assume-current"};
+}
+
 Result<> ControlAdmin::write_revocations(std::vector<RevocationChange> changes, ClusterTime now) {
   constexpr std::size_t kMaxLegacyChangeCount = 100;
+  // A later version would hide the loss from the nodes.
+  if (Result<> checked = check_revocations_complete(); !checked) return checked;
   const bool needs_legacy_records =
       !state_->verifier.requires_signatures() ||
       std::ranges::any_of(state_->links, [](const auto& link) { return link.second.is_legacy(); });

@@ -71,6 +71,8 @@ class ControlAdmin {
   // Merges the records of the durable copy, etcd and the nodes. Fails unless etcd or a store
   // answers or, without `needs_store`, any node.
   Result<> read_records(bool needs_store = true);
+  // Fails if read_records() has found only copies that lack the latest revocation.
+  Result<> check_revocations_complete() const;
   // These two sign a change of what read_records() has returned, save it, and start to send it. The
   // caller must then wait for confirmation. Entries that expired by `now` can be removed.
   Result<> write_revocations(std::vector<RevocationChange> changes, ClusterTime now = {});

@@ -22,8 +22,19 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kStartupPollInterval = 50ms;
 constexpr Duration kWriteCheckInterval = 5s;
+constexpr const char* kCrlFileName = "phone-crl";
 
 }  // namespace
+
+Result<std::shared_ptr<const net::CrlFile>> load_phone_crl(const service::NodeConfig& config,
+                                                           const std::string& path,
+                                                           const std::string& authority_path) {
+  if (path.empty()) return std::shared_ptr<const net::CrlFile>();
+  const std::optional<NamedValues> editions =
+      StateFiles(config.state_directory).read_values(kCrlFileName);
+  return net::CrlFile::load(path, authority_path, net::read_wall_time(),
+                            editions.value_or(NamedValues()));
+}
 
 struct ControlClient::State : std::enable_shared_from_this<State> {
   State(net::EventLoop& loop, service::NodeConfig node_config,
@@ -303,13 +314,16 @@ void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
 
 void ControlClient::set_phone_crl(std::shared_ptr<const net::CrlFile> crl) {
   state_->phone_crl = std::move(crl);
-  if (state_->phone_crl) state_->publish_revocations();
+  if (!state_->phone_crl) return;
+  state_->files.write_values(kCrlFileName, state_->phone_crl->editions);
+  state_->publish_revocations();
 }
 
 Result<> ControlClient::reload_phone_crl(const std::string& path,
                                          const std::string& authority_path) {
+  if (!state_->phone_crl) return {};
   auto crl =
-      net::CrlFile::load(path, authority_path, net::read_wall_time(), state_->phone_crl.get());
+      net::CrlFile::load(path, authority_path, net::read_wall_time(), state_->phone_crl->editions);
   if (!crl) return crl.error();
   set_phone_crl(*std::move(crl));
   return {};

@@ -46,7 +46,7 @@ Bytes RecordReplica::make_message(bool lists_ids, const std::vector<std::uint64_
     is_complete = message.size() < max_size;
     if (!is_complete) break;
     for (const std::string_view field :
-         {std::string_view(record->second.name), records_.get_value(record->second)}) {
+         {std::string_view{record->second.name}, records_.get_value(record->second)}) {
       writer.write_u32(field.size());
       writer.write_bytes(to_byte_view(field));
     }

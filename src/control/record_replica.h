@@ -51,6 +51,10 @@ class RecordReplica {
   // Notes that this copy has every record of `peer`.
   void add_answer(const RecordPeer& peer, bool is_peer_current);
   [[nodiscard]] bool has_answer(const std::string& name) const { return answers_.contains(name); }
+  // Whether a confirmed revocation is known to be missing, and no current node says otherwise.
+  [[nodiscard]] bool has_lost_revocation() const {
+    return records_.lacks_latest_revocation() && current_peers_.empty();
+  }
 
   // Returns the number of failure domains of `stores` that have not answered.
   [[nodiscard]] std::size_t count_silent_domains(const std::vector<StoreNode>& stores) const {

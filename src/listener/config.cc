@@ -1,7 +1,7 @@
 #include "listener/config.h"
 
+#include "control/control_client.h"
 #include "listener/tls_handshake.h"
-#include "net/clock.h"
 #include "protocol/listener_endpoint.h"
 #include "service/cpu_count.h"
 
@@ -100,8 +100,8 @@ Result<ListenerConfig> load_listener_config(const std::string& path) {
   if (const auto context = TlsServerContext::load(config.client_tls); !context) {
     return context.error();
   }
-  const auto crl = net::CrlFile::load(config.phone_crl_path, config.client_tls.authority,
-                                      net::read_wall_time(), nullptr);
+  const auto crl =
+      control::load_phone_crl(config.node, config.phone_crl_path, config.client_tls.authority);
   if (!crl) return crl.error();
   config.phone_crl = *crl;
   return config;

@@ -1,6 +1,5 @@
 #include "net/crl.h"
 
-#include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -16,6 +15,7 @@ namespace {
 using CrlPointer = OpensslPointer<X509_CRL, X509_CRL_free>;
 
 constexpr std::size_t kMaxCrlFileSize = std::size_t{512} << 20;
+constexpr Duration kMaxClockLead = 5min;
 
 Result<std::vector<CrlPointer>> parse_lists(const std::string& contents) {
   std::vector<CrlPointer> lists;
@@ -67,9 +67,18 @@ Result<> add_list(X509_CRL& list, const std::vector<CertificatePointer>& authori
   const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> number(
       static_cast<ASN1_INTEGER*>(X509_CRL_get_ext_d2i(&list, NID_crl_number, nullptr, nullptr)));
   const std::uint32_t issuer_hash = hash_issuer_name(*issuer);
-  file.editions[issuer_hash] = std::max(
-      file.editions[issuer_hash],
-      {convert_asn1_time(*X509_CRL_get0_lastUpdate(&list)), ASN1_INTEGER_get(number.get())});
+  const ClusterTime issued_at = convert_asn1_time(*X509_CRL_get0_lastUpdate(&list));
+  if (issued_at > now + kMaxClockLead)
+    return make_error("it is dated {} s in the future", (issued_at - now) / 1s);
+  std::string key = fmt::format("{:08x}", issuer_hash);
+  if (scope) {
+    const ASN1_OCTET_STRING* const data = X509_EXTENSION_get_data(X509_CRL_get_ext(
+        &list, X509_CRL_get_ext_by_NID(&list, NID_issuing_distribution_point, -1)));
+    key += encode_hex(ByteView(ASN1_STRING_get0_data(data), ASN1_STRING_length(data)));
+  }
+  file.editions[key] =
+      std::max(file.editions[key], fmt::format("{:020}.{:020}", issued_at.time_since_epoch() / 1s,
+                                               ASN1_INTEGER_get(number.get())));
   const STACK_OF(X509_REVOKED)* const entries = X509_CRL_get_REVOKED(&list);
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
     const ASN1_INTEGER& serial =
@@ -80,19 +89,25 @@ Result<> add_list(X509_CRL& list, const std::vector<CertificatePointer>& authori
 }
 
 Result<> add_lists(const std::string& contents, const std::vector<CertificatePointer>& authorities,
-                   ClusterTime now, const CrlFile* previous, CrlFile& file) {
+                   ClusterTime now, const CrlFile::Editions& previous, CrlFile& file) {
   const Result<std::vector<CrlPointer>> lists = parse_lists(contents);
   if (!lists) return lists.error();
   for (std::size_t index = 0; index < lists->size(); ++index) {
     if (const Result<> added = add_list(*(*lists)[index], authorities, now, file); !added)
       return make_error("list {}: {}", index + 1, added.error().message);
   }
-  for (std::size_t index = 0; previous != nullptr && index < authorities.size(); ++index) {
-    const std::uint32_t issuer = hash_issuer_name(*X509_get_subject_name(authorities[index].get()));
-    const auto loaded = previous->editions.find(issuer);
-    if (loaded == previous->editions.end() || file.editions[issuer] >= loaded->second) continue;
-    return make_error("the list of authority {} is missing or older than the loaded one",
-                      index + 1);
+  for (std::size_t index = 0; index < authorities.size(); ++index) {
+    const std::string issuer =
+        fmt::format("{:08x}", hash_issuer_name(*X509_get_subject_name(authorities[index].get())));
+    for (const auto& [key, edition] : previous) {
+      // A list without a scope succeeds all of its issuer's.
+      const auto list = file.editions.find(file.editions.contains(key) ? key : issuer);
+      if (!key.starts_with(issuer) || (list != file.editions.end() && list->second >= edition))
+        continue;
+      return make_error(
+          "a list of authority {} is missing or older than in state_directory/phone-crl",
+          index + 1);
+    }
   }
   std::ranges::sort(file.revoked_ids);
   file.revoked_ids.shrink_to_fit();
@@ -103,8 +118,8 @@ Result<> add_lists(const std::string& contents, const std::vector<CertificatePoi
 
 Result<std::shared_ptr<const CrlFile>> CrlFile::load(const std::string& path,
                                                      const std::string& authority_path,
-                                                     ClusterTime now, const CrlFile* previous) {
-  if (path.empty()) return std::shared_ptr<const CrlFile>();
+                                                     ClusterTime now,
+                                                     const CrlFile::Editions& previous) {
   const Result<std::string> authority_pem = read_text_file(authority_path);
   const auto authorities =
       authority_pem ? parse_certificates(*authority_pem, authority_path) : authority_pem.error();
@@ -113,7 +128,6 @@ Result<std::shared_ptr<const CrlFile>> CrlFile::load(const std::string& path,
   if (!contents) return contents.error();
   const auto file = std::make_shared<CrlFile>();
   const Result<> added = add_lists(*contents, *authorities, now, previous, *file);
-  malloc_trim(0);  // OpenSSL has freed several small blocks for each entry.
   if (!added) return make_error("cannot load {}: {}", path, added.error().message);
   return {file};
 }

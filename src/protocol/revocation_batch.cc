@@ -92,7 +92,7 @@ RevocationEntry RevocationBatch::read_entry(std::uint32_t offset) const {
 
 void RevocationBatch::append_entries(ByteView prefix, std::vector<RevocationEntry>& entries) const {
   const auto read_prefix = [&](std::uint32_t offset) {
-    return std::string_view(bytes).substr(offset, prefix.size());
+    return std::string_view{bytes}.substr(offset, prefix.size());
   };
   for (auto offset = std::ranges::lower_bound(offsets_, to_string_view(prefix), {}, read_prefix);
        offset != offsets_.end() && read_prefix(*offset) == to_string_view(prefix); ++offset) {

@@ -1,6 +1,6 @@
 #include "proxy/config.h"
 
-#include "net/clock.h"
+#include "control/control_client.h"
 #include "net/own_certificate.h"
 #include "protocol/limits.h"
 #include "service/config_reader.h"
@@ -117,8 +117,8 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
   const auto context = net::TlsContext::load(config.phone_tls);
   result = context ? check_service_name(config, **context) : context.error();
   if (!result) return result.error();
-  const auto crl = net::CrlFile::load(config.phone_crl_path, config.phone_tls.authority,
-                                      net::read_wall_time(), nullptr);
+  const auto crl =
+      control::load_phone_crl(config.node, config.phone_crl_path, config.phone_tls.authority);
   if (!crl) return crl.error();
   config.phone_crl = *crl;
   return config;

@@ -11,12 +11,12 @@ from cryptography.hazmat.primitives.serialization import Encoding, load_pem_priv
 from harness.listener_client import ListenerClient, make_tls_context
 from harness.processes import run_command, run_sigedge
 from harness.traffic import RegisteredPhone
-from harness.waiting import wait_until
 from test_listener import assert_refused
 from test_listener_operations import reload_node
 from test_revocation import assert_denied, assert_no_delivery
 
 HOUR = datetime.timedelta(hours=1)
+AUTHORITY_SCOPE = x509.IssuingDistributionPoint(None, None, False, True, None, False, False)
 
 
 def load_certificate(path):
@@ -128,7 +128,9 @@ def test_listener_closes_the_connection_and_refuses_its_ticket(cluster):
         ("expired", "list 1: it is outdated"),
         ("forged", "list 1: its signature"),
         ("delta", "list 1: it is a delta"),
+        ("future", "list 1: it is dated"),
         ("older", "missing or older"),
+        ("other_scope", "missing or older"),
         ("other_authority", "missing or older"),
     ],
 )
@@ -146,15 +148,12 @@ def test_invalid_file_changes_nothing(cluster, tmp_path, defect, cause):
         "expired": make_crl(authority, [], age=25 * HOUR),
         "forged": make_crl(tmp_path / "forged", []),
         "delta": make_crl(authority, [], extension=x509.DeltaCRLIndicator(1)),
+        "future": make_crl(authority, [], age=-HOUR),
+        "other_scope": make_crl(authority, [], extension=AUTHORITY_SCOPE),
         "older": make_crl(authority, [], age=HOUR),
         "other_authority": make_crl(cluster.other_authority, []),
     }[defect])
-    log_size = len(proxy.read_log())
     assert not reload_node(proxy)
     assert_denied(cluster.write_agent_config(certificate_path, key_path))
-    if "older" in cause:
-        # Messages of one kind are rate-limited.
-        wait_until(lambda: reload_node(proxy) or cause in proxy.read_log()[log_size:], "the error")
-    else:
-        result = run_sigedge("proxy", "--config", proxy.config_path, "--check", expected_status=1)
-        assert f"{cluster.crl_path}: {cause}" in result.stderr
+    result = run_sigedge("proxy", "--config", proxy.config_path, "--check", expected_status=1)
+    assert f"cannot load {cluster.crl_path}: " in result.stderr and cause in result.stderr

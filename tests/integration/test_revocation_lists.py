@@ -27,9 +27,9 @@ def test_file_revokes_identities_and_certificates(shared_cluster, tmp_path):
     config_paths = [issue_phone(cluster, identity)[0] for identity in identities]
     config_path, certificate = issue_phone(cluster, "Desk 8")
     lines = [
-        "\ufeff# Stolen on Monday", "  <sip:alice@Example.test> ", "", "Desk 7", "<0015651A2B3C>",
+        "\ufeff# Stolen on Monday", "  <sip:alice@Example.test> ", "", "\ufeff<Desk 7>", "<0015651A2B3C>",
         "15550100", "+1 555 0100",
-        f"Desk 8\tSerial={certificate.serial_number:x} expires={certificate.not_valid_after:%F}",
+        f"<Desk 8>\tSerial={certificate.serial_number:x} expires={certificate.not_valid_after:%F}",
         *(f"sip:user{index}@example.test" for index in range(40_000)),
     ]
     path = tmp_path / "phones.txt"
@@ -48,6 +48,7 @@ def test_file_revokes_identities_and_certificates(shared_cluster, tmp_path):
     [
         ("sip:a@example.test sip:b@example.test", "expected one URI"),
         ('"sip:a@example.test"', "expected one URI"),
+        *((line, "<NAME>") for line in ("bob # stolen", "bob;dave", "- bob", "bob dave")),
         ("bob serial=5G", "hexadecimal digits"),
         ("bob serial=5E expires=31/03/2027", "expected a date"),
         ("bob expires=2027-03-31", "needs a serial number"),

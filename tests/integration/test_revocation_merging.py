@@ -303,12 +303,16 @@ def test_etcd_reveals_that_every_node_was_restored_from_a_backup(start_cluster, 
     nodes = [*cluster.stores, *cluster.gateways, proxy]
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
     restore_backups = back_up_state(cluster, nodes, tmp_path)
+    old_plan = copy_plan(cluster, tmp_path / "plan")
     cluster.run_admin_command("flow", "revoke", "alice")
     for node in nodes:
         node.kill()
     restore_backups()
     for node in nodes:
         node.restart(wait=False)
+    assert_waits_for_revocations(proxy, config_path)
+    result = run_sigedge("flow", "revoke", "bob", "--dir", old_plan, expected_status=1)
+    assert "has the latest revocation" in result.stderr
     assert_waits_for_revocations(proxy, config_path)
     cluster.run_admin_command("cluster", "init")
     assert_never_granted(proxy, config_path)
