@@ -65,7 +65,11 @@ Refusal AdmissionController::make_refusal(MonotonicTime now, const ProxyLoad& lo
   const auto delay = std::chrono::duration_cast<Duration>(kMinRetryDelay * (1 + excess_ratio));
   const Duration max_delay =
       2 * kMinRetryDelay + kRetryDelayGrowthRate * (now - excess_started_at_);
-  return {reason, std::min({delay, max_delay, kMaxRetryDelay})};
+  // A refusal takes half as many packets as a handshake, so on a full link each phone is given a
+  // time of its own, and they return no faster than the link can admit them.
+  latest_retry_at_ =
+      std::min(std::max(latest_retry_at_, now) + load.link_interval, now + kMaxLinkRetryDelay);
+  return {reason, std::max(std::min({delay, max_delay, kMaxRetryDelay}), latest_retry_at_ - now)};
 }
 
 }  // namespace sigedge::proxy

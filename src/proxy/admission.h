@@ -29,6 +29,9 @@ struct ProxyLoad {
   Duration renewal_queue_delay{};
   // The reciprocal of the handshake capacity.
   Duration handshake_interval{};
+  // The time between handshakes for which the proxy's measured packet capacity has room, or 0 if
+  // that is unknown.
+  Duration link_interval{};
   bool is_worker_overloaded = false;  // Some worker has ShedLevel::kHandshakes or higher.
   bool has_store_quorum = true;
   bool is_draining = false;
@@ -69,6 +72,7 @@ class AdmissionController {
  public:
   static constexpr Duration kMinRetryDelay = 500ms;
   static constexpr Duration kMaxRetryDelay = 30s;
+  static constexpr Duration kMaxLinkRetryDelay = 60s;  // The longest hint that a phone obeys.
 
   AdmissionController(const AdmissionOptions& options, RandomSource& random);
 
@@ -87,6 +91,7 @@ class AdmissionController {
   double refusals_per_s_ = 0;  // An exponential moving average, as of `last_refused_at_`.
   MonotonicTime last_refused_at_;
   MonotonicTime excess_started_at_;  // Since then, refusals have exceeded the handshake capacity.
+  MonotonicTime latest_retry_at_;    // Of the phones that have been refused.
 };
 
 // For an admitted handshake whose record did not reach a quorum.

@@ -11,6 +11,8 @@ namespace {
 // That a proxy receives for a handshake, with the stores' replies, and for a refused one.
 constexpr std::uint64_t kPacketsPerHandshake = 8;
 constexpr std::uint64_t kPacketsPerRefusal = 4;
+// The part of the capacity at which refused phones return.
+constexpr double kRetryUtilization = 0.15;
 
 }  // namespace
 
@@ -57,6 +59,13 @@ bool CapacityMonitor::admit_handshake() {
   sum_.packet_count += packet_count;
   sum_.opening_packet_count += packet_count;
   return is_admitted;
+}
+
+Duration CapacityMonitor::get_handshake_interval() {
+  const std::scoped_lock lock(mutex_);
+  const double packet_rate = kRetryUtilization * controller_.get_max_packet_rate();
+  if (packet_rate == 0) return {};
+  return std::chrono::ceil<Duration>(1.0s * kPacketsPerHandshake / packet_rate);
 }
 
 }  // namespace sigedge::proxy

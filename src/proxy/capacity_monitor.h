@@ -18,6 +18,8 @@ class CapacityMonitor {
   void add_worker_sample(MonotonicTime now, const LoadSample& sample);
   // Counts the packets of a handshake, and returns whether the capacity allows it.
   bool admit_handshake();
+  // Returns the time between handshakes for which the capacity has room, or 0 if it is unknown.
+  Duration get_handshake_interval();
 
   [[nodiscard]] RouteCapacity get_capacity() const { return capacity_; }
 

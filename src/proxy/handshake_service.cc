@@ -189,6 +189,7 @@ class HandshakeService::State {
       load.new_flow_queue_delay = std::max(load.new_flow_queue_delay, reserved_until_ - now);
     }
     load.is_worker_overloaded = callbacks_.is_worker_overloaded();
+    load.link_interval = callbacks_.get_link_interval();
     const AdmissionDecision decision = granter_.decide_admission(now, load, peer.ip, preamble);
     if (!has_client_hello && !std::holds_alternative<Refusal>(decision)) {
       reserved_until_ = std::max(reserved_until_, now) + load.handshake_interval;

@@ -18,6 +18,7 @@ struct HandshakeCallbacks {
   decltype(StoreCallbacks::has_store_quorum) has_store_quorum;
   decltype(StoreCallbacks::write_record) write_record;
   std::function<bool()> is_worker_overloaded;
+  std::function<Duration()> get_link_interval = [] { return Duration(); };  // See ProxyLoad.
   // Takes over a kDatagramStream connection, of which exactly the preamble has been read. `flow_id`
   // has a valid tag, but the peer is not authenticated.
   std::function<void(net::FileDescriptor socket, const SocketAddress& peer, const FlowId& flow_id)>

@@ -125,6 +125,7 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
              return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
            });
   };
+  callbacks.get_link_interval = [this] { return capacity_.get_handshake_interval(); };
   callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
                                            const FlowId& flow_id) {
     WorkerThread& worker = workers_[select_worker(get_shard(flow_id), workers_.size())];

@@ -115,6 +115,17 @@ TEST_F(AdmissionTest, RetryHintFollowsTheExcessLoad) {
   EXPECT_NEAR(measure_hint_ms(250), 5500, 100);
 }
 
+TEST_F(AdmissionTest, RefusedPhonesReturnAtThePaceOfAFullLink) {
+  load_.link_interval = 25ms;
+  load_.has_store_quorum = false;
+  Duration hint{};
+  for (int index = 0; index < 1000; ++index)
+    hint = std::get<Refusal>(request_admission()).retry_after;
+  EXPECT_EQ(hint, 25s);
+  now_ += 30s;
+  EXPECT_LT(std::get<Refusal>(request_admission()).retry_after, 1s);
+}
+
 TEST_F(AdmissionTest, ListenQueueOfAPauseCausesNoLongRetryHint) {
   // 83 handshakes arrive each second, during and after a pause of 7 s.
   load_.is_worker_overloaded = true;
