@@ -317,6 +317,7 @@ void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
     judge_repair(phone_index, now);
     start_repair(phone, now);
     if (!is_loss) phone.is_overdue = false;
+    if (is_loss && cause != kProxyFailure) phone.repair_event = kNoIndex;
     if (!is_loss && phone.repair_event != kNoIndex) {
       TakeoverSamples& samples = record_.takeover_by_event[phone.repair_event];
       (count == 3 ? samples.third_route_times : samples.repair_times)
