@@ -52,9 +52,20 @@ The profile `control` found five more in its first 20,000 seeds, in details that
 5. One of five stores counted a majority of votes that were then withdrawn, and stayed alone in its generation for ever. A generation now lasts only as long as its votes
    until a second store has it. The model had missed this because its convergence check started from proven generations only.
 
+## What a tester found
+
+A model that had not written the code attacked it on real processes, and reported three faults:
+
+1. In a cluster without an established time, a clock 7 h before its own record won after the timeout. The simulator's first fix had caused that, so such records again guide this choice.
+   With a bound, the stores took the record's date instead of the other clock, as 0601 had decided. That is wrong by the length of the outage even if only one clock is, and
+   `ExpiryClock` now protects the records, so they take the other clock.
+2. The wall clock was read once, so a time server's correction during the wait was ignored. It is now read at every tick.
+3. Two stores from backups, whose wall clocks are still wrong, outvote a corrected third if every node has stopped. This stays: two stores with new disks and right clocks beside one
+   wrong clock give the same inputs, and that is the promised case.
+
 ## Cost
 
-- The code grew from 823 to 1,022 lines, although the aim was to shrink it. `StoreClock` fell from 583 to 456 lines, and from 22 members to 16. The signed generation
+- The code grew from 823 to 1,022 lines, although the aim was to shrink it. `StoreClock` fell from 583 to 456 lines, and from 22 members to 17. The signed generation
   (194 lines with its label) and `ExpiryClock` (50) are new, and the choice among wall clocks (109) moved out of it. Without the first, the README's row on corrections would have stayed.
 - A sole proxy that was frozen, and then sees all stores restart, sets the time back by the length of its freeze, down to the newest record. Its messages equal those of a
   running proxy whose stores all have fast clocks, and that case is the promised one.

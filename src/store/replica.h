@@ -56,6 +56,10 @@ class Replica final : private LinkObserver {
   // The commit that Storage::start_commit() began has ended. A failed one changed nothing that
   // reads can see.
   void handle_commit(MonotonicTime now, bool is_durable);
+  // It matters only while there is no cluster time, and for expiry after a step.
+  void set_wall_time(MonotonicTime now, ClusterTime wall_time) {
+    clock_.set_wall_time(now, wall_time);
+  }
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
 

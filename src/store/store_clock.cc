@@ -40,6 +40,7 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTim
       wall_offset_(compute_offset(now, wall_time)),
       min_offset_(
           compute_offset(now, stored_time.get_past_time(records.find_latest_creation_time()))),
+      record_offset_(compute_offset(now, records.find_latest_creation_time())),
       tracker_(stored_time, own_name_, signer),
       expiry_clock_(now, ClusterTime(now.time_since_epoch() + min_offset_)),
       generation_number_(stored_time.generation),
@@ -84,6 +85,11 @@ bool StoreClock::add_request(MonotonicTime now, const StatusRequest& request) {
   }
   const std::optional<Reading> reading = find_reading(now, sample);
   return !origin_ || !reading || !is_outranked(now, *reading);
+}
+
+void StoreClock::set_wall_time(MonotonicTime now, ClusterTime wall_time) {
+  wall_offset_ = compute_offset(now, wall_time);
+  if (!origin_) offset_ = wall_offset_;
 }
 
 void StoreClock::update_time(MonotonicTime now) {
@@ -332,7 +338,9 @@ Result<WallClockChoice> StoreClock::choose_new_time() const {
     clocks.push_back({*node, std::clamp(offset_, sample.min_offset, sample.max_offset),
                       sample.generation && sample.generation->vote < generation_number_});
   }
-  return choose_wall_clock(get_map(), clocks, min_offset_);
+  // Before any time was established, the records are the only evidence.
+  const bool has_bound = generation_number_ != 0 || stored_time_.past_time != ClusterTime();
+  return choose_wall_clock(get_map(), clocks, has_bound ? min_offset_ : record_offset_);
 }
 
 bool StoreClock::is_established(MonotonicTime now) const {

@@ -25,6 +25,7 @@ class StoreClock {
                  const StatusReply& reply);
   // Returns false if the reply must not have this store's time (rule 5).
   [[nodiscard]] bool add_request(MonotonicTime now, const StatusRequest& request);
+  void set_wall_time(MonotonicTime now, ClusterTime wall_time);
   // Requires that the links have a map.
   void update_time(MonotonicTime now);
   // Returns the state for the next start, if it has changed.
@@ -95,8 +96,9 @@ class StoreClock {
   const StoreLinks& links_;
   const DigestIndex& records_;
   StoredTime stored_time_;
-  const Duration wall_offset_;
-  Duration min_offset_;  // Of a time that this generation had reached before the start.
+  Duration wall_offset_;
+  Duration min_offset_;           // Of a time that this generation had reached before the start.
+  const Duration record_offset_;  // Of the newest record at the start.
   GenerationTracker tracker_;
   ExpiryClock expiry_clock_;
   std::map<std::string, Sample> samples_;  // By node name.

@@ -36,7 +36,9 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                peer_channels_, *this),
       tick_timer_(loop_,
                   [this] {
-                    replica_.handle_tick(net::read_monotonic_time());
+                    const MonotonicTime now = net::read_monotonic_time();
+                    replica_.set_wall_time(now, net::read_wall_time());
+                    replica_.handle_tick(now);
                     publish_snapshot();
                   }),
       readers_(config.reader_count) {

@@ -25,18 +25,19 @@ bool has_single_failure_domain(const PartitionMap& map, const NodeSet& nodes) {
          is_shared([](const StoreNode& store) { return to_string(store.address.ip); });
 }
 
-// Of the clocks that no majority contradicts, the earliest cannot expire a record too soon.
+// Of the clocks that no majority contradicts, the earliest cannot expire a record too soon. One
+// before `min_offset` is wrong, which does not prove the next one right.
 WallClockChoice choose_earliest(std::vector<Duration> offsets, std::size_t majority_size,
                                 Duration min_offset) {
   std::ranges::sort(offsets);
   const std::size_t count = std::min(majority_size, offsets.size());
   Duration lower = offsets[offsets.size() - count];
   const Duration upper = offsets[count - 1];
-  if (lower < min_offset && min_offset <= upper) {
-    const Duration next_offset = *std::ranges::lower_bound(offsets, min_offset);
-    lower = next_offset - min_offset <= kMaxRecordAge ? next_offset : min_offset;
-  }
-  return {lower, upper - lower, do_clocks_agree(lower, upper)};
+  const Duration spread = upper - lower;
+  if (lower >= min_offset || min_offset > upper) return {lower, spread, spread <= kClockTolerance};
+  lower = *std::ranges::lower_bound(offsets, min_offset);
+  const bool is_confirmed = spread <= kClockTolerance || lower - min_offset <= kMaxRecordAge;
+  return {lower, spread, is_confirmed && do_clocks_agree(lower, upper)};
 }
 
 }  // namespace

@@ -33,8 +33,10 @@ void run_control_faults(World& world, FaultInjector& injector) {
                                   [&injector] { injector.correct_time(); });
   }
   RevocationPlane& revocations = world.revocation_plane;
-  schedule_repeatedly(world, start - 1s, duration, 3s, [&revocations] { revocations.start_command(); });
-  schedule_repeatedly(world, start, duration + 5s, 100ms, [&revocations] { revocations.check_admission(); });
+  schedule_repeatedly(world, start - 1s, duration, 3s,
+                      [&revocations] { revocations.start_command(); });
+  schedule_repeatedly(world, start, duration + 5s, 100ms,
+                      [&revocations] { revocations.check_admission(); });
   schedule_messages(world, start, duration, parameters.mean_message_interval);
   run_with_clock_checks(world, duration, [] { return false; });
 

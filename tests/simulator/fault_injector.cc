@@ -162,7 +162,7 @@ void FaultInjector::fill_disk() {
   world_.store_hardware[store.index].disk_full_until = world_.scheduler.get_time() + duration;
 }
 
-// Only stores read a wall clock, and only when they start.
+// Only stores read a wall clock, and only to start a time.
 void FaultInjector::step_wall_clock() {
   const Duration error = random_.choose_value<Duration>({-1h, -20s, 20s, 1h});
   world_.scheduler.write_trace("wall clock of {}: error_s={}", unreliable_store_.name, error / 1s);

@@ -11,7 +11,9 @@ constexpr int kMessagesPerExchange = 4;
 
 control::RecordPeer make_record_peer(const Host& host) {
   using enum net::NodeRole;
-  return {host.name, host.role == Role::kStore ? kStore : host.role == Role::kProxy ? kProxy : kGateway};
+  return {host.name, host.role == Role::kStore   ? kStore
+                     : host.role == Role::kProxy ? kProxy
+                                                 : kGateway};
 }
 
 // No simulated phone has these identities.
@@ -24,7 +26,8 @@ std::string choose_identity(SeededRandom& random) {
 RevocationPlane::RevocationPlane(World& world) : world_(world) {}
 
 void RevocationPlane::start_node(Host& host) {
-  if (world_.parameters.profile != Profile::kControl || std::ranges::count(kRecordRoles, host.role) == 0)
+  if (world_.parameters.profile != Profile::kControl ||
+      std::ranges::count(kRecordRoles, host.role) == 0)
     return;
   Node& node = nodes_[&host];
   node.replica.emplace(host.name, derive_public_key(signing_key_));
@@ -35,7 +38,8 @@ void RevocationPlane::start_node(Host& host) {
     SIGEDGE_CHECK(node.replica->get_records().merge_value(name, value));
   if (disk.is_intact) node.replica->set_intact();
   host.add_exit_hook([&node] { node.view = nullptr; });
-  host.post_task(1s, [&node, was_current = disk.was_current] { node.has_etcd_timed_out = was_current; });
+  host.post_task(
+      1s, [&node, was_current = disk.was_current] { node.has_etcd_timed_out = was_current; });
   host.post_task(world_.random.generate_duration(0s, 100ms), [this, &host] { poll_sources(host); });
   host.post_periodic_task(1s, [this, &host] { poll_sources(host); });
 }
@@ -55,11 +59,13 @@ void RevocationPlane::poll_sources(Host& host) {
   node.has_read_etcd |= exchange_with_etcd(node.replica->get_records());
   handle_change(host);
   for (Host& store : world_.get_hosts(Role::kStore)) {
-    if (&store != &host) send_message(host, store, node.replica->make_request(), kMessagesPerExchange - 1);
+    if (&store != &host)
+      send_message(host, store, node.replica->make_request(), kMessagesPerExchange - 1);
   }
 }
 
-void RevocationPlane::send_message(Host& sender, Host& receiver, Bytes message, int remaining_count) {
+void RevocationPlane::send_message(Host& sender, Host& receiver, const Bytes& message,
+                                   int remaining_count) {
   if (!receiver.is_running() || !sender.is_connected_to(receiver)) return;
   const Duration delay = world_.random.generate_duration(0s, world_.parameters.max_stream_delay);
   receiver.post_task(delay, [=, this, &sender, &receiver, sender_id = sender.get_process_id()] {
@@ -68,7 +74,8 @@ void RevocationPlane::send_message(Host& sender, Host& receiver, Bytes message, 
     if (!response || response->error)
       throw Violation("protocol", "{} rejects the records of {}", receiver.name, sender.name);
     handle_change(receiver);
-    const bool is_finished = remaining_count % 2 == 0 && response->peer_digest == replica.get_records().get_digest();
+    const bool is_finished =
+        remaining_count % 2 == 0 && response->peer_digest == replica.get_records().get_digest();
     if (remaining_count > 0 && !is_finished && sender.get_process_id() == sender_id)
       send_message(receiver, sender, response->message, remaining_count - 1);
   });
@@ -78,12 +85,15 @@ void RevocationPlane::handle_change(Host& host) {
   using enum control::RecordReplica::EtcdState;
   Node& node = nodes_.at(&host);
   control::RecordReplica& replica = *node.replica;
-  replica.update_current(list_stores(), node.has_read_etcd ? kRead : node.has_etcd_timed_out ? kSilent : kAwaited);
+  replica.update_current(list_stores(), node.has_read_etcd        ? kRead
+                                        : node.has_etcd_timed_out ? kSilent
+                                                                  : kAwaited);
   const control::AdminRecords& records = replica.get_records();
   const std::pair state(records.get_digest(), replica.is_current());
   if (std::exchange(node.published_state, state) == state) return;
 
-  world_.scheduler.write_trace("records of {}: digest={:x} is_current={}", host.name, state.first, state.second);
+  world_.scheduler.write_trace("records of {}: digest={:x} is_current={}", host.name, state.first,
+                               state.second);
   if (replica.is_current() && host.role == Role::kProxy) {
     node.view = std::make_shared<const Revocations>(records.get_revocations());
     host.get_process().update_view();
@@ -98,8 +108,10 @@ void RevocationPlane::handle_change(Host& host) {
 
 bool RevocationPlane::exchange_with_etcd(control::AdminRecords& records) {
   if (world_.scheduler.get_time() < etcd_stopped_until_) return false;
-  for (const auto& [name, value] : records.get_values()) SIGEDGE_CHECK(etcd_records_.merge_value(name, value));
-  for (const auto& [name, value] : etcd_records_.get_values()) SIGEDGE_CHECK(records.merge_value(name, value));
+  for (const auto& [name, value] : records.get_values())
+    SIGEDGE_CHECK(etcd_records_.merge_value(name, value));
+  for (const auto& [name, value] : etcd_records_.get_values())
+    SIGEDGE_CHECK(records.merge_value(name, value));
   return true;
 }
 
@@ -112,7 +124,9 @@ std::vector<Host*> RevocationPlane::exchange_with_nodes() {
       hosts.push_back(host);
       Bytes message = plan_.make_request();
       for (int count = 0; count < kMessagesPerExchange; count += 2) {
-        message = nodes_.at(host).replica->handle_message({"admin", net::NodeRole::kAdmin}, message)->message;
+        message = nodes_.at(host)
+                      .replica->handle_message({"admin", net::NodeRole::kAdmin}, message)
+                      ->message;
         message = plan_.handle_message(make_record_peer(*host), message)->message;
       }
       handle_change(*host);
@@ -124,21 +138,27 @@ std::vector<Host*> RevocationPlane::exchange_with_nodes() {
 void RevocationPlane::start_command() {
   if (command_) return;
   SeededRandom& random = world_.random;
-  const Command& command = command_.emplace(choose_identity(random), random.generate_bool(70), world_.scheduler.get_time() + 15s);
+  const Command& command = command_.emplace(Command{
+      choose_identity(random), random.generate_bool(70), world_.scheduler.get_time() + 15s});
   world_.record_fault(command.is_revocation ? "change: revocation" : "change: restoration");
   ++command_count_;
   confirmed_states_.erase(command.identity);
 
   control::AdminRecords& records = plan_.get_records();
-  const ClusterTime wall_time = world_.get_true_time() + random.choose_value<Duration>({0s, 0s, -7h, 7h});
+  const ClusterTime wall_time =
+      world_.get_true_time() + random.choose_value<Duration>({0s, 0s, -7h, 7h});
   const RevocationEntry entry{
       .identity = make_identity_digest(command.identity),
-      .version = std::max<std::uint64_t>(wall_time.time_since_epoch().count(), records.get_revocation_version() + 1),
+      .version = std::max<std::uint64_t>(wall_time.time_since_epoch().count(),
+                                         records.get_revocation_version() + 1),
       .revoked_until = command.is_revocation ? ClusterTime::max() : world_.get_true_time()};
   for (std::string& batch : control::make_revocation_batches(records.get_revocations(), {entry}, 0))
-    SIGEDGE_CHECK(records.merge_value("", control::sign_admin_bytes(signing_key_, std::move(batch))));
+    SIGEDGE_CHECK(
+        records.merge_value("", control::sign_admin_bytes(signing_key_, std::move(batch))));
   const std::string_view name = control::kRevocationVersionName;
-  SIGEDGE_CHECK(records.merge_value(name, control::sign_admin_value(signing_key_, name, control::encode_revocation_record({entry.version}))));
+  SIGEDGE_CHECK(records.merge_value(
+      name, control::sign_admin_value(signing_key_, name,
+                                      control::encode_revocation_record({entry.version}))));
   poll_confirmation();
 }
 
@@ -148,7 +168,8 @@ void RevocationPlane::poll_confirmation() {
   const bool has_etcd = exchange_with_etcd(plan_.get_records());
   command.digests.insert(plan_.get_records().get_digest());
   for (const Host* host : reachable_hosts) {
-    if (command.digests.contains(nodes_.at(host).disks.back().digest)) command.confirmed_hosts.insert(host);
+    if (command.digests.contains(nodes_.at(host).disks.back().digest))
+      command.confirmed_hosts.insert(host);
   }
   bool has_every_running_node = true;
   std::set<std::string> stopped_zones;
@@ -192,7 +213,8 @@ void RevocationPlane::check_admission() {
   }
   world_.count_event("handshake of a revoked phone");
   proxy.get_process<ProxyProcess>().establish_flow(
-      {.identity = identity}, [this, &proxy, command_count = command_count_](const HandshakeResult& result) {
+      {.identity = identity},
+      [this, &proxy, command_count = command_count_](const HandshakeResult& result) {
         if (result.grant && command_count == command_count_)
           throw Violation("revocation", "{} admits a revoked phone", proxy.name);
       });

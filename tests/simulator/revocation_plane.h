@@ -57,7 +57,7 @@ class RevocationPlane {
   [[nodiscard]] std::vector<StoreNode> list_stores() const;
   void poll_sources(Host& host);
   // Delivers `message` after a delay, and its answer while `remaining_count` is above 0.
-  void send_message(Host& sender, Host& receiver, Bytes message, int remaining_count);
+  void send_message(Host& sender, Host& receiver, const Bytes& message, int remaining_count);
   void handle_change(Host& host);
   // Returns false while etcd is down.
   bool exchange_with_etcd(control::AdminRecords& records);

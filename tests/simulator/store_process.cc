@@ -23,8 +23,10 @@ StoreProcess::StoreProcess(World& world, Host& host)
                *this) {
   world.store_checker.record_start(host);
   host.post_task(world.random.generate_duration(0s, 100ms), [this] { update_view(); });
-  host.post_periodic_task(store::Replica::kTickInterval,
-                          [this] { replica_.handle_tick(host_.read_clock()); });
+  host.post_periodic_task(store::Replica::kTickInterval, [this] {
+    replica_.set_wall_time(host_.read_clock(), world_.get_true_time() + hardware_.wall_clock_error);
+    replica_.handle_tick(host_.read_clock());
+  });
 }
 
 void StoreProcess::accept_stream(Stream& stream) {

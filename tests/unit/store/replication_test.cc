@@ -91,10 +91,9 @@ TEST_F(StoreStartTest, OneWrongWallClockDoesNotSetClusterTime) {
 
 TEST_F(StoreStartTest, RecordsShowWhichOfTwoWallClocksIsBehind) {
   TestCluster earlier;
-  earlier.start_stores({0, 1, 2});
-  earlier.run_for(kTimeToEstablish);
+  earlier.start_stores({0, 1});
   ASSERT_TRUE(earlier.wait_until_ready() && earlier.write_record(earlier.make_record()));
-  run_for(kTimeToEstablish + 10s);
+  run_for(10s);
   stores[0].disk = stores[1].disk = earlier.stores[0].disk;
   stores[0].wall_clock_error = -1h;
   start_stores({0, 1});

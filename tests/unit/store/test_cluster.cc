@@ -154,6 +154,7 @@ void TestCluster::run_store(Store& store) {
     store.replica->handle_control_map(now, map);
     if (proposal && proposal->version > map->version) publish_map(*proposal);
   }
+  store.replica->set_wall_time(now, get_true_time() + store.wall_clock_error);
   store.replica->handle_tick(now);
 }
 

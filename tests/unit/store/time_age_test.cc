@@ -154,6 +154,27 @@ TEST_F(NewTimeTest, YieldsDespiteARecordFromBeforeAStepBack) {
   }
 }
 
+TEST_F(NewTimeTest, AfterALongOutageIsNotFromAClockThatPrecedesARecord) {
+  write_record_with_clock_error(0s);
+  client_connections.network_side = 1;
+  for (const std::size_t index : {0, 1, 2}) kill_store(index);
+  run_for(5min);
+  stores[0].wall_clock_error = -7h;
+  start_stores({0, 1});
+  run_for(70s);
+  expect_true_time({0, 1});
+}
+
+TEST_F(NewTimeTest, IsFromWallClocksThatWereSetDuringTheWait) {
+  stores[0].wall_clock_error = 7h;
+  stores[1].wall_clock_error = 9h;
+  start_stores({0, 1});
+  run_for(3s);
+  stores[0].wall_clock_error = stores[1].wall_clock_error = 0s;
+  run_for(2s);
+  expect_true_time({0, 1});
+}
+
 using ExpiryClockTest = TimeFixture;
 
 TEST_F(ExpiryClockTest, ProxyThatMovesANewTimeDeletesNoRecord) {
