@@ -37,6 +37,8 @@ void run_control_faults(World& world, FaultInjector& injector) {
                       [&revocations] { revocations.start_command(); });
   schedule_repeatedly(world, start, duration + 5s, 100ms,
                       [&revocations] { revocations.check_admission(); });
+  world.scheduler.schedule_task(duration + 5s,
+                                [&revocations] { revocations.supply_lost_records(); });
   schedule_messages(world, start, duration, parameters.mean_message_interval);
   run_with_clock_checks(world, duration, [] { return false; });
 

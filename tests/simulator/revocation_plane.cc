@@ -195,6 +195,15 @@ void RevocationPlane::restore_backup(const Host& host, bool is_snapshot) {
   disks.push_back(std::move(backup));
 }
 
+void RevocationPlane::supply_lost_records() {
+  const auto is_waiting = [&](const Host& store) {
+    return nodes_.at(&store).replica->get_records().lacks_latest_revocation();
+  };
+  if (!std::ranges::all_of(world_.get_hosts(Role::kStore), is_waiting)) return;
+  world_.record_fault("change: cluster init");
+  exchange_with_nodes();
+}
+
 void RevocationPlane::stop_etcd(Duration duration) {
   etcd_stopped_until_ = std::max(etcd_stopped_until_, world_.scheduler.get_time() + duration);
 }

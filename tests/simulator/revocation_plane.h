@@ -27,6 +27,8 @@ class RevocationPlane {
   // Replaces the state directory of the stopped `host` with an earlier one. Only the snapshot of a
   // whole disk keeps the mark that it is intact.
   void restore_backup(const Host& host, bool is_snapshot);
+  // Runs `cluster init`, as the runbook says, if every store has lost the latest command.
+  void supply_lost_records();
   void stop_etcd(Duration duration);
   // Offers a random proxy a handshake of a random identity. Throws a Violation, also later.
   void check_admission();
