@@ -134,7 +134,10 @@ FragmentResult MessageReceiver::reassemble_message(Bucket& bucket, const PeerMes
 }
 
 bool MessageReceiver::try_count_message(Bucket& bucket, std::string_view identity) {
-  if (message_count_ >= limits_.max_message_count / kUnsharedMessageDivisor) {
+  if (identity.empty()) {
+    // A phone has only one peer, whose share is the whole table.
+    if (message_count_ >= limits_.max_message_count) return false;
+  } else if (message_count_ >= limits_.max_message_count / kUnsharedMessageDivisor) {
     const IdentityHash identity_hash = hash_identity(identity);
     if (!get_pools().messages.try_acquire(identity_hash)) return false;
     bucket.charged_identities.push_back(identity_hash);

@@ -367,5 +367,15 @@ TEST_F(MessageReceiverTest, LimitsReassemblyMemoryPerPeer) {
   EXPECT_EQ(receive_fragment(2, 0, 3, kOtherPeer).status, Status::kIncomplete);
 }
 
+TEST(MessageReceiverLimitTest, OnlyPeerOfAPhoneMayFillTheDuplicateTable) {
+  static constexpr ReceiverLimits kLimits{.max_message_count = 1000};
+  MessageReceiver receiver(kLimits);
+  for (std::uint64_t number = 1; number <= 1001; ++number) {
+    const FragmentFrame fragment{{kInstance, number}, kStartTime + 1s, 0, 1, to_byte_view("x")};
+    ASSERT_EQ(receiver.receive_fragment(kStartTime, kPeer, kPrimary, fragment).status,
+              number <= 1000 ? Status::kComplete : Status::kRejected);
+  }
+}
+
 }  // namespace
 }  // namespace sigedge
