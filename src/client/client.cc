@@ -278,7 +278,7 @@ void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& 
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);
     } else if (const auto* refusal = std::get_if<RefusalFrame>(&frame)) {
-      sender_.handle_refusal(kGatewayPeer, refusal->message_number);
+      sender_.handle_refusal(now, kGatewayPeer, refusal->message_number);
     } else if (const auto* ack = std::get_if<AckFrame>(&frame)) {
       acknowledged_core_node_ = ack->core_node;
       const std::optional<Duration> rtt = sender_.handle_ack(now, kGatewayPeer, proxy_id, *ack);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/local_responses.h"
+#include "sip/proxied_message.h"
 #include "sip/request_priority.h"
 
 namespace sigedge::gateway {
@@ -19,8 +20,9 @@ constexpr std::size_t kSubmittedPerServed = 16;
 constexpr double kPushCost = 0.2;
 // A longer batch contains a pause, and says nothing about the cost of a request.
 constexpr Duration kMaxMeasuredBatchDuration = 120ms;
-// Only a proxy's earlier level, or a false priority, lets a phone's request exceed the delay more.
-constexpr Duration kMaxPhoneRequestOvershoot = 500ms;
+// At the onset of an overload, the trunks still hold requests that an earlier level has admitted.
+// Beyond twice the level's delay and this, phones are evading it with a false priority.
+constexpr Duration kMaxPhoneRequestOvershoot = 2s;
 // The core is asked for more than the worker admits, so that refusals keep telling it the level.
 constexpr double kCoreFractionMargin = 1.1;
 
@@ -34,6 +36,17 @@ IdentityHash hash_recipient(const sip::Message& request) {
 std::uint64_t hash_transaction(IdentityHash recipient, const sip::Message& request) {
   return absl::HashOf(recipient, request.top_via.branch,
                       request.get_value(sip::HeaderType::kCallId), request.cseq_number);
+}
+
+// A phone's call passes the edge again on its way to the callee. Refusing it then would waste the
+// work of the first pass, and add a call to voicemail.
+bool is_admitted_call(const sip::Message& request) {
+  static const std::string kTokenParameter = fmt::format(";{}=", sip::kViaTokenParameter);
+  return request.method == "INVITE" &&
+         std::ranges::any_of(request.headers, [](const sip::Header& header) {
+           return header.type == sip::HeaderType::kVia &&
+                  header.value.find(kTokenParameter) != std::string_view::npos;
+         });
 }
 
 // A core that has already refused a part of its requests sends the ones with the lowest hashes.
@@ -78,7 +91,8 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
   const bool has_original = original != core_requests_by_key_.end();
   const MessagePriority priority = sip::get_message_priority(request);
   // A refused probe would move this gateway's whole load to the others.
-  if (priority == MessagePriority::kNormal || request.method == "OPTIONS") {
+  if (priority == MessagePriority::kNormal || request.method == "OPTIONS" ||
+      is_admitted_call(request)) {
     if (has_original) forward_copies(*original->second);  // An INVITE precedes its CANCEL.
     return output_.route_core_frame(source, frame);
   }
@@ -101,12 +115,12 @@ void RequestQueue::submit_phone_message(MonotonicTime now, const UplinkMessage& 
   if (try_bypass_queue()) return output_.route_phone_message(message);
   const MessagePriority priority =
       sip::get_message_priority(sip::parse_message(to_string_view(message.content)));
-  if (priority == MessagePriority::kNormal) return output_.route_phone_message(message);
-
   const IdentityHash identity = hash_identity(message.identity);
   const WorkClass work_class = classifier_.classify_message(now, identity, priority);
-  if (controller_.get_level().queue_delay >
-          controller_.get_max_delay() + kMaxPhoneRequestOvershoot ||
+  const bool has_evaded_level = priority != MessagePriority::kNormal &&
+                                controller_.get_level().queue_delay >
+                                    2 * controller_.get_max_delay() + kMaxPhoneRequestOvershoot;
+  if (has_evaded_level ||
       try_push_entry(
           {PhoneRequest{message, std::string(message.identity), copy_bytes(message.content)},
            identity, message.content.size(), now, work_class}) == nullptr) {
@@ -122,11 +136,14 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
 
   const std::size_t max_served_count =
       has_unread_input ? 1 + submitted_count_ / kSubmittedPerServed : kMaxServedPerBatch;
-  serve_entries(now, ordinary_, max_served_count);
-  // Excess that others keep overtaking must still expire.
-  const bool has_expired_excess =
-      !excess_.empty() && now - excess_.front().pushed_at > timing::kMaxQueueDelay;
-  serve_entries(now, excess_, max_served_count + (has_expired_excess ? kSubmittedPerServed : 0));
+  // An admitted request must not starve. Its class is limited when it arrives.
+  serve_entries(now, ordinary_, served_count_ + max_served_count / 4);
+  for (Entries* entries : {&established_, &ordinary_, &excess_}) {
+    // What others keep overtaking must still leave the queue.
+    const bool is_overdue =
+        !entries->empty() && now - entries->front().pushed_at > timing::kMaxQueueDelay;
+    serve_entries(now, *entries, max_served_count + (is_overdue ? kSubmittedPerServed : 0));
+  }
 
   if (was_busy_ && elapsed <= kMaxMeasuredBatchDuration) {
     meter_.add_sample(elapsed, static_cast<double>(served_count_) +
@@ -157,6 +174,8 @@ RequestQueue::Entry* RequestQueue::try_push_entry(Entry entry) {
   if (!bytes_.try_acquire(entry.identity, entry.size)) return nullptr;
   ++pushed_count_;
   if (entry.work_class == WorkClass::kNewCall) ++new_call_count_;
+  if (entry.work_class == WorkClass::kEstablished)
+    return &established_.emplace_back(std::move(entry));
   return &(entry.work_class == WorkClass::kExcess ? excess_ : ordinary_)
               .emplace_back(std::move(entry));
 }
@@ -185,7 +204,8 @@ void RequestQueue::serve_entries(MonotonicTime now, Entries& entries,
     message.identity = identity;
     message.content = content;
     message.time_to_deadline -= delay;
-    if (is_expired || entry.pushed_at <= fenced_at_ || message.time_to_deadline <= 0s) {
+    // Its phone would only retransmit an expired request, so that is served until its deadline.
+    if (entry.pushed_at <= fenced_at_ || message.time_to_deadline <= 0s) {
       output_.discard_phone_message(message.key);
     } else {
       output_.route_phone_message(message);
@@ -201,11 +221,13 @@ void RequestQueue::forward_copies(CoreRequest& request) {
 
 void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
   unread_since_ = has_unread_input ? std::min(unread_since_, now) : kNoDeadline;
-  controller_.update_level(now,
-                           {.input = has_unread_input ? now - unread_since_ : 0s,
-                            .ordinary = meter_.predict_delay(ordinary_.size()),
-                            .new_calls = meter_.predict_delay(new_call_count_),
-                            .excess = meter_.predict_delay(ordinary_.size() + excess_.size())});
+  controller_.update_level(
+      now,
+      {.input = has_unread_input ? now - unread_since_ : 0s,
+       .established = meter_.predict_delay(established_.size()),
+       .ordinary = meter_.predict_delay(established_.size() + ordinary_.size()),
+       .new_calls = meter_.predict_delay(new_call_count_),
+       .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size())});
 }
 
 }  // namespace sigedge::gateway

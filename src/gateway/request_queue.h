@@ -27,10 +27,11 @@ class RequestQueueOutput {
   virtual void discard_phone_message(const MessageKey& key) = 0;
 };
 
-// The one queue of a gateway worker. The worker reads all of its input at once, and the new
-// requests for which a batch has no time wait here, from phones and from the core alike. All other
-// messages pass them. A request is refused when it arrives, so its sender knows at once: a phone's
-// by its proxy, which applies get_controller().get_level(). It performs no I/O and reads no clock.
+// The one queue of a gateway worker. The worker reads all of its input at once, so that
+// acknowledgements and probes never wait. The new requests for which a batch has no time wait here,
+// from phones and from the core alike, behind phones' other messages. A request is refused when it
+// arrives, so its sender knows at once: a phone's by its proxy, which applies
+// get_controller().get_level(). It performs no I/O and reads no clock.
 class RequestQueue {
  public:
   // `output` must outlive the queue.
@@ -41,7 +42,9 @@ class RequestQueue {
   // Serves what the batch has time for. `has_unread_input` refers to the worker's sockets.
   void finish_batch(MonotonicTime now, bool has_unread_input);
 
-  [[nodiscard]] bool is_empty() const { return ordinary_.empty() && excess_.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return established_.empty() && ordinary_.empty() && excess_.empty();
+  }
   [[nodiscard]] const OverloadController& get_controller() const { return controller_; }
 
  private:
@@ -90,9 +93,11 @@ class RequestQueue {
   OverloadController controller_;
   WorkClassifier classifier_;
   ServiceTimeMeter meter_;
+  // In the order of service.
+  Entries established_;  // Only from phones. They cause the core's.
   Entries ordinary_;
   std::size_t new_call_count_ = 0;  // In `ordinary_`.
-  Entries excess_;                  // Served last.
+  Entries excess_;
   // It holds what a worker forwards in 5 s.
   FairPool bytes_{{.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   absl::flat_hash_map<std::uint64_t, CoreRequest*> core_requests_by_key_;

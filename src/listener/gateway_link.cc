@@ -85,7 +85,7 @@ std::optional<std::uint64_t> GatewayLink::send_message(MonotonicTime now,
 
 std::optional<GatewayLink::SendCompletion> GatewayLink::take_completion() {
   for (const auto& [endpoint, message_number] : std::exchange(refusals_, {})) {
-    sender_.handle_refusal(endpoint, message_number);
+    sender_.handle_refusal(now_, endpoint, message_number);
   }
   if (completions_.empty()) return std::nullopt;
   const SendCompletion completion = completions_.front();

@@ -130,12 +130,16 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
     rtt = now - *message->first_sent_at;
   }
   add_retransmission_credit(peers_.at(peer));
-  peers_.at(peer).window.record_ack(
-      now, {count_fragments(message->content), now - *message->first_sent_at,
-            now - message->last_sent_at});
+  record_round_trip(now, *message);
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
   finish_message(*message, SendOutcome::kAcknowledged);
   return rtt;
+}
+
+void MessageSender::record_round_trip(MonotonicTime now, const PendingMessage& message) {
+  peers_.at(message.peer)
+      .window.record_ack(now, {count_fragments(message.content), now - *message.first_sent_at,
+                               now - message.last_sent_at});
 }
 
 void MessageSender::add_retransmission_credit(PeerMessages& peer) {
@@ -197,9 +201,11 @@ void MessageSender::count_discarded_copy(const EndpointId& peer, std::uint64_t m
   if (PendingMessage* message = find_message(peer, message_number)) --message->forwarded_copy_count;
 }
 
-void MessageSender::handle_refusal(const EndpointId& peer, std::uint64_t message_number) {
+void MessageSender::handle_refusal(MonotonicTime now, const EndpointId& peer,
+                                   std::uint64_t message_number) {
   PendingMessage* message = find_message(peer, message_number);
   if (message != nullptr && --message->forwarded_copy_count == 0) {
+    record_round_trip(now, *message);
     finish_message(*message, SendOutcome::kRefused);
   }
 }

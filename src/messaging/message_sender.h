@@ -112,7 +112,7 @@ class MessageSender {
   // A proxy has discarded the last fragment of one copy of the message.
   void count_discarded_copy(const EndpointId& peer, std::uint64_t message_number);
   // Also completes the message with SendOutcome::kRefused, if that was its last copy.
-  void handle_refusal(const EndpointId& peer, std::uint64_t message_number);
+  void handle_refusal(MonotonicTime now, const EndpointId& peer, std::uint64_t message_number);
   // `proxy_id` has become usable. Resends at once the messages that it discarded, and those that
   // have no route or have exhausted theirs.
   void retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
@@ -201,6 +201,8 @@ class MessageSender {
   void visit_messages(const EndpointId& peer, Function function);
   PendingMessage* find_message(const EndpointId& peer, std::uint64_t number);
 
+  // The peer or a proxy has answered `message`.
+  void record_round_trip(MonotonicTime now, const PendingMessage& message);
   static void add_retransmission_credit(PeerMessages& peer);
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
   bool admit_retransmission(MonotonicTime now, const PendingMessage& message);

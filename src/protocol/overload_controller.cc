@@ -13,7 +13,8 @@ constexpr Duration kHalvingDelay = 15ms;
 constexpr Duration kExcessTarget = 5ms;
 constexpr Duration kNewCallTarget = 10ms;
 constexpr Duration kNewRequestTarget = 40ms;
-constexpr Duration kEstablishedTarget = 150ms;
+// Such work is only postponed by a drop, so that is the last resort. It has no allowance.
+constexpr Duration kEstablishedTarget = 3s;
 
 // A fraction may exceed its recent mean by this much, so it doubles in 115 ms at most. A sender
 // that follows the level slowly can then know what to send.
@@ -26,6 +27,8 @@ constexpr Duration kFullDepletionDelay = 200ms;
 // It grows by 1 s in this many seconds, from kOverloadHoldTime after the latest refusals.
 constexpr int kRefillDivisor = 4;
 constexpr Duration kOverloadHoldTime = 1s;
+// Most of the work of a call follows its INVITE, and cannot be refused.
+constexpr int kCallAllowanceDivisor = 4;
 // A longer gap between two updates is a pause, whose backlog is a new burst.
 constexpr Duration kMaxUpdateInterval = 100ms;
 // Shorter delays also occur well below a worker's capacity.
@@ -56,9 +59,10 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
       excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess);
   // No class is refused for the delay that a later one causes.
   const std::array fractions = {
-      compute_fraction(standing_delay - delays.ordinary, kEstablishedTarget),
+      compute_fraction(delays.established, kEstablishedTarget),
       compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
-      compute_fraction(standing_delay, kNewCallTarget),
+      compute_fraction(delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
+                       kNewCallTarget),
       compute_fraction(standing_excess_delay, kExcessTarget)};
   const double weight = elapsed / (elapsed + kMeanTimeConstant);
   for (std::size_t index = 0; index < fractions.size(); ++index) {

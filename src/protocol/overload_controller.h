@@ -6,10 +6,11 @@ namespace sigedge {
 
 // How long work that arrives now would wait in a worker.
 struct QueueDelays {
-  Duration input{};      // In its sockets, where nothing overtakes.
-  Duration ordinary{};   // In its queue, for a new request or call.
-  Duration new_calls{};  // The part of `ordinary` that new calls cause.
-  Duration excess{};     // In its queue, for WorkClass::kExcess.
+  Duration input{};        // In its sockets, where nothing overtakes.
+  Duration established{};  // In its queue, for WorkClass::kEstablished.
+  Duration ordinary{};     // In its queue, for a new request or call.
+  Duration new_calls{};    // The part of `ordinary` that new calls cause.
+  Duration excess{};       // In its queue, for WorkClass::kExcess.
 };
 
 // Derives a worker's AdmissionLevel from its delays. Each class has a target delay, and its

@@ -57,7 +57,7 @@ static_assert(kTrunkSilenceTimeout + kMaxRetransmissionTimeout < kMaxTakeoverDel
 static_assert(kDrainIdleTime > kDrainPropagationTime + kMaxRetransmissionTimeout,
               "another gateway would deliver a retransmission that arrives after the exit (I8)");
 
-// The longest that a request waits in a gateway worker's queue.
+// The longest that a request of the core waits in a gateway worker's queue.
 inline constexpr Duration kMaxQueueDelay = kMaxTakeoverDelay - 250ms;
 // A gateway repeats its AdmissionLevel while it has a backlog, and a proxy forgets an old one.
 inline constexpr Duration kAdmissionRepeatInterval = 100ms;

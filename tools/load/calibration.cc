@@ -3,9 +3,10 @@
 namespace sigedge::load {
 namespace {
 
-// By this time, a gateway has used up its burst allowance.
-constexpr Duration kSettlingTime = 6s;
-constexpr Duration kRunDuration = 12s;
+// By these times, a gateway has used up its burst allowance. A call causes most of its work seconds
+// after its admission. The measurement takes as long again.
+constexpr Duration kMessageSettlingTime = 7s;
+constexpr Duration kCallSettlingTime = 12s;
 // A slight overload keeps the nodes busy, and its refusals cost them little.
 constexpr double kLoadFactor = 1.25;
 constexpr double kMinLoadFactor = 1.05;
@@ -28,12 +29,13 @@ void multiply_rates(Scenario& scenario, double factor) {
 
 Result<double> measure_goodput(Scenario scenario, double rate_per_s, LocalRunOptions options) {
   multiply_rates(scenario, rate_per_s / get_total_rate(scenario));
-  scenario.duration = kRunDuration;
+  const Duration settling_time = scenario.calls ? kCallSettlingTime : kMessageSettlingTime;
+  scenario.duration = 2 * settling_time;
   std::erase_if(scenario.events,
                 [](const Event& event) { return event.action != Action::kLimitCpu; });
   for (Event& event : scenario.events) {
     event.time = {};
-    event.duration = kRunDuration;
+    event.duration = scenario.duration;
   }
   options.directory /= "calibration";
   const Result<checker::RunRecord> record = run_locally(scenario, options);
@@ -43,12 +45,12 @@ Result<double> measure_goodput(Scenario scenario, double rate_per_s, LocalRunOpt
     return make_error("cannot measure the capacity: {}", record->invalid_reasons.front());
   }
   double delivered_count = 0;
-  for (auto index = kSettlingTime / record->bin_width; index < kRunDuration / record->bin_width;
-       ++index) {
+  for (auto index = settling_time / record->bin_width;
+       index < scenario.duration / record->bin_width; ++index) {
     const checker::TimeBin& bin = record->bins.at(index);
     delivered_count += static_cast<double>(bin.sent_count - bin.undelivered_count);
   }
-  return delivered_count / checker::to_seconds(kRunDuration - kSettlingTime);
+  return delivered_count / checker::to_seconds(settling_time);
 }
 
 }  // namespace

@@ -167,7 +167,7 @@ class RequestQueueOverloadTest : public RequestQueueTest,
 
 TEST_P(RequestQueueOverloadTest, KeepsGoodputInProportionRefusesPromptlyAndRecovers) {
   const auto [load, uplink_part] = GetParam();
-  offer_total_load(load, 6s);
+  offer_total_load(load, 8s);
   const Outcome overload = offer_total_load(load, 3s);
   const double goodput = overload.goodputs[kUplink] + overload.goodputs[kDownlink];
   EXPECT_GT(goodput, 0.85);
@@ -194,7 +194,7 @@ TEST_F(RequestQueueTest, BurstOfThreeSecondsOfWorkLosesNothing) {
 
 TEST_F(RequestQueueTest, SurgeAtHighLoadLosesNothingOnceItsBacklogIsServed) {
   offer_load({4.25, 4.25}, 2s);
-  offer_load({0.425, 0.425}, 3500ms);
+  offer_load({0.425, 0.425}, 4500ms);
   const Outcome outcome = offer_load({0.425, 0.425}, 10s);
   EXPECT_THAT(outcome.refused_counts, kNoRefusals);
 }
