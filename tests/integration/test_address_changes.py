@@ -148,11 +148,10 @@ def test_hosts_return_on_other_addresses(tmp_path, ports, are_addresses_exchange
                 site.wait_until_healthy()
         site.wait_until_core_has_gateways()
 
-        if not are_addresses_exchanged:
-            # All of his proxies have moved within one keepalive interval.
-            bob.register_contact()
-            complete_call(alice, bob)
-            assert sum(count_handshakes(host) for host in site.hosts.values()) == 0
+        # All of his proxies have moved within one keepalive interval.
+        bob.register_contact()
+        complete_call(alice, bob)
+        assert sum(count_handshakes(host) for host in site.hosts.values()) == 0
         for host in site.hosts.values():
             assert host.stores[0].get_metric("sigedge_store_records") >= 2
         complete_call(site.start_phone("carol"), site.start_phone("dave"))

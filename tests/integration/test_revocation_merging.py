@@ -123,10 +123,12 @@ def test_certificate_list_has_the_exclusions_of_another_copy_of_the_plan(cluster
     cluster.run_admin_command("exclude", "proxy:1")
     run_sigedge("exclude", "proxy:2", "--dir", tmp_path)
     revocation_list = x509.load_der_x509_crl((tmp_path / "credentials/node-ca.crl").read_bytes())
-    paths = [cluster.credential_directory / f"proxy-{index}.crt" for index in (1, 2)]
-    assert {entry.serial_number for entry in revocation_list} == {
-        x509.load_pem_x509_certificate(path.read_bytes()).serial_number for path in paths
-    }
+    listed_serials = {entry.serial_number for entry in revocation_list}
+    assert {
+        path.stem
+        for path in cluster.credential_directory.glob("*.crt")
+        if x509.load_pem_x509_certificate(path.read_bytes()).serial_number in listed_serials
+    } == {"proxy-1", "proxy-2"}
 
 
 def test_starting_proxy_does_not_rely_on_an_etcd_that_missed_a_revocation(start_cluster, ports):

@@ -10,7 +10,7 @@
 namespace sigedge {
 namespace {
 
-constexpr EndpointId kPeer{{1}};
+constexpr EndpointId kWindowPeer{{1}};
 constexpr std::size_t kPacketOverhead = 100;
 constexpr ReceiverLimits kLimits{1'000'000, 1 << 30, 1 << 30};
 
@@ -30,11 +30,11 @@ class CongestionWindowTest : public testing::Test, public SenderLink {
         static_cast<std::int64_t>(8 * (fragment.content.size() + kPacketOverhead));
     departures_.push_back((departures_.empty() ? now_ : departures_.back()) +
                           Duration(1s) * bit_count / bits_per_s_);
-    const FragmentResult result =
-        receiver_.receive_fragment(ClusterTime(now_.time_since_epoch()), kPeer, proxy_id, fragment);
+    const FragmentResult result = receiver_.receive_fragment(ClusterTime(now_.time_since_epoch()),
+                                                             kWindowPeer, proxy_id, fragment);
     std::optional<AckFrame> ack = result.ack;
     if (result.status == FragmentResult::Status::kComplete) {
-      receiver_.confirm_delivery({kPeer, fragment.message_id, fragment.deadline});
+      receiver_.confirm_delivery({kWindowPeer, fragment.message_id, fragment.deadline});
       ack = {fragment.message_id};
     }
     if (ack) acks_.emplace(departures_.back() + rtt_, std::pair(proxy_id, *ack));
@@ -46,7 +46,7 @@ class CongestionWindowTest : public testing::Test, public SenderLink {
   }
 
   std::uint64_t send_message(std::size_t size, const SendOptions& options = {}) {
-    const std::uint64_t number = *sender_.send_message(now_, kPeer, Bytes(size), options);
+    const std::uint64_t number = *sender_.send_message(now_, kWindowPeer, Bytes(size), options);
     submitted_times_[number] = now_;
     return number;
   }
@@ -55,7 +55,7 @@ class CongestionWindowTest : public testing::Test, public SenderLink {
       now_ += 1ms;
       for (; !acks_.empty() && acks_.begin()->first <= now_; acks_.erase(acks_.begin())) {
         const auto& [proxy_id, ack] = acks_.begin()->second;
-        if (const auto rtt = sender_.handle_ack(now_, kPeer, proxy_id, ack))
+        if (const auto rtt = sender_.handle_ack(now_, kWindowPeer, proxy_id, ack))
           estimator_.add_sample(*rtt);
       }
       sender_.handle_timeout(now_);
