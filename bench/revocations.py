@@ -1,4 +1,4 @@
-"""Measures what a large set of revocations costs a local cluster of 3 proxies, 3 stores and a gateway.
+"""Measures what a large set of revocations costs a local cluster with 3 stores and a gateway.
 
 Usage: PYTHONPATH=tests/integration /usr/bin/python3 bench/revocations.py COUNT [options]
 """
@@ -168,12 +168,13 @@ def main() -> None:
     parser.add_argument("--named-records", action="store_true", help="in the format of 0.4.0")
     parser.add_argument("--crl", action="store_true", help="in tls.phone_crl")
     parser.add_argument("--executable", type=Path, default=SIGEDGE)
+    parser.add_argument("--proxies", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=10)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         ports = resources.enter_context(contextlib.closing(PortAllocator()))
-        cluster = Cluster(directory, ports, executable=arguments.executable)
+        cluster = Cluster(directory, ports, executable=arguments.executable, proxies=arguments.proxies)
         resources.callback(cluster.close)
         cluster.wait_until_started()
         if arguments.crl:
