@@ -44,14 +44,14 @@ def read_resident_bytes(node: Node) -> int:
     return 1024 * int(re.findall(r"RssAnon:\s*(\d+)", status)[0])
 
 
-def measure_start(node: Node, settling_time_s: float = 2) -> tuple[float, int]:
+def measure_start(node: Node) -> tuple[float, int]:
     """Return the time from the start of a new process until it is ready, and its memory."""
     node.kill()
     start_time = time.monotonic()
     node.restart(wait=False)
     wait_until(node.is_ready, f"{node} is ready", TIMEOUT_S, interval_s=0.005)
     duration_s = time.monotonic() - start_time
-    time.sleep(settling_time_s)
+    time.sleep(2)
     return duration_s, read_resident_bytes(node)
 
 
@@ -74,7 +74,8 @@ def import_named_records(cluster: Cluster, count: int) -> float:
         for index in range(count):
             name = f"revocation/{make_identity(index)}"
             signature = key.sign(f"sigedge control value {len(name)}:{name}{value}".encode())
-            file.write(f'{name}\t{value[:-1]},"signature":"{base64.b64encode(signature).decode()}"}}\n')
+            encoded = base64.b64encode(signature).decode()
+            file.write(f'{name}\t{value[:-1]},"signature":"{encoded}"}}\n')
     command = [cluster.executable, "flow", "revoke", "first", "--dir", cluster.directory]
     return measure_duration_s(
         lambda: run_command(*command, "--timeout-s", TIMEOUT_S, timeout_s=2 * TIMEOUT_S)
@@ -141,7 +142,7 @@ def measure_crl(cluster: Cluster, count: int) -> None:
     authority = cluster.credential_directory / "phone-ca"
     with (cluster.directory / "index.txt").open("w") as file:
         for index in range(count):
-            file.write(f"R\t400101000000Z\t250101000000Z\t{2**127 + index:X}\tunknown\t/CN={index}\n")
+            file.write(f"R\t400101000000Z\t250101000000Z\t{2**127 + index:X}\tunknown\t/CN=a\n")
     config_path, crl_path = cluster.directory / "ca.cnf", cluster.directory / "phones.crl"
     config_path.write_text(f"[ca]\ndefault_ca = main\n[main]\ndatabase = {file.name}\n")
     run_command(
@@ -151,13 +152,15 @@ def measure_crl(cluster: Cluster, count: int) -> None:
     proxy = cluster.proxies[0]
     empty_s, empty_bytes = measure_start(proxy)
     setting = f'phone_crl = "{crl_path}"\nphone_authority ='
-    proxy.config_path.write_text(proxy.config_path.read_text().replace("phone_authority =", setting))
-    start_s, start_bytes = measure_start(proxy, settling_time_s=20)  # The allocator returns pages.
+    text = proxy.config_path.read_text()
+    proxy.config_path.write_text(text.replace("phone_authority =", setting))
+    start_s, start_bytes = measure_start(proxy)
     proxy.send_signal(signal.SIGHUP)
     reload_s = measure_duration_s(lambda: proxy.wait_for_log("credentials reloaded"))
     print(
         f"proxy with a CRL: starts in {start_s:.2f} s, against {empty_s:.2f} s; reloads in "
-        f"{reload_s:.2f} s; {(start_bytes - empty_bytes) / count:.0f} bytes per entry"
+        f"{reload_s:.2f} s; bytes per entry: {(start_bytes - empty_bytes) / count:.0f} after the "
+        f"start, {(read_resident_bytes(proxy) - empty_bytes) / count:.0f} after the reload"
     )
 
 
@@ -174,7 +177,9 @@ def main() -> None:
     with contextlib.ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         ports = resources.enter_context(contextlib.closing(PortAllocator()))
-        cluster = Cluster(directory, ports, executable=arguments.executable, proxies=arguments.proxies)
+        cluster = Cluster(
+            directory, ports, executable=arguments.executable, proxies=arguments.proxies
+        )
         resources.callback(cluster.close)
         cluster.wait_until_started()
         if arguments.crl:

@@ -43,7 +43,7 @@ In the second row, serving would break the promise that a revocation survives on
 In the first row, either choice has a cost, and both were built. **Waiting** (the rule without its last line) admits nobody in any history, and lets `flow revoke` succeed with two zones and no etcd.
 But after a site's power failure that one zone's stores do not survive, no phone is served until an operator acts: `test_flows_survive_restart_of_every_process_also_without_one_store`
 failed, and that event needs two faults where the wrong answer needs four. **Serving** was kept, with the intact mark to narrow it from any backup to snapshots of whole disks. An operator who
-restores one can remove the rest by touching a file. To choose waiting, delete the `intact_answers_` term of `update_current`.
+restores one can remove the rest by touching a file. Waiting is [this patch](alternatives/1121-wait-for-every-zone.patch).
 
 Rejected: a counter that each store writes to its disk and to etcd would reveal snapshots too, except those taken as etcd failed. It costs a write per store and interval for ever, and the pair above remains.
 Requiring etcd for confirmation would break the promise that a stolen node's key cannot block a revocation ([0351](0351-records-without-etcd.md)).

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
 #include <set>
 
 #include "cli/flow_commands.h"
@@ -46,9 +45,11 @@ ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
   const auto has_expired = [&](const auto& batch) {
     return ClusterTime(batch->min_expiry_s * 1s) <= horizon;
   };
-  const bool has_expired_entry = std::ranges::any_of(
-      admin.control.get_records().get_revocations().buckets,
-      [&](const Revocations::Bucket& bucket) { return std::ranges::any_of(bucket, has_expired); });
+  bool has_expired_entry = false;
+  for (const Revocations::Bucket& bucket : admin.control.get_records().get_revocations().buckets) {
+    for (const auto& batch : bucket)
+      has_expired_entry |= ClusterTime(batch->min_expiry_s * 1s) <= horizon;
+  }
   if (!has_expired_entry || !admin.control.is_connected()) return {};
   const Result<ClusterTime> now = cluster::read_cluster_time(admin, /*timeout=*/500ms);
   return now ? std::min(horizon, *now - kMargin) : ClusterTime();

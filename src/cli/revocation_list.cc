@@ -100,7 +100,7 @@ Result<RevocationList> read_revocation_list(const cluster::Plan& plan,
     ++line_number;
     line = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xef\xbb\xbf"));
     if (line.empty() || line.front() == '#') continue;
-    const Result<RevocationArguments> target = parse_line(std::string(line));
+    const Result<RevocationArguments> target = parse_line(std::string{line});
     if (const Result<> added = target ? add_changes(*domains, *target, list) : target.error();
         !added) {
       return make_error("cannot load {}: line {}: {}", *arguments.file, line_number,

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <future>
 
 #include "net/file.h"
 #include "net/tls_credentials.h"
@@ -127,7 +128,9 @@ Result<std::shared_ptr<const CrlFile>> CrlFile::load(const std::string& path,
   const Result<std::string> contents = read_text_file(path, kMaxCrlFileSize);
   if (!contents) return contents.error();
   const auto file = std::make_shared<CrlFile>();
-  const Result<> added = add_lists(*contents, *authorities, now, previous, *file);
+  // OpenSSL allocates about 150 bytes per entry, which jemalloc releases when their thread exits.
+  const auto parse_file = [&] { return add_lists(*contents, *authorities, now, previous, *file); };
+  const Result<> added = std::async(parse_file).get();
   if (!added) return make_error("cannot load {}: {}", path, added.error().message);
   return {file};
 }

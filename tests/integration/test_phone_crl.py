@@ -37,7 +37,7 @@ def make_crl(authority, serials, encoding=Encoding.PEM, age=HOUR * 0, extension=
     return builder.sign(key, hashes.SHA256()).public_bytes(encoding)
 
 
-def issue_certificate(authority, prefix, serial, extensions):
+def issue_certificate(authority, prefix, serial, extensions="basicConstraints=CA:FALSE"):
     """Return the paths of a certificate, followed by that of `authority`, and of its key."""
     certificate_path, key_path = prefix.with_suffix(".crt"), prefix.with_suffix(".key")
     run_command(
@@ -64,7 +64,8 @@ def cluster(start_module_cluster):
     cluster.crl_path.write_bytes(make_crl(cluster.authority, []))
     for node in cluster.proxies + cluster.get_nodes("listener"):
         setting = f'phone_crl = "{cluster.crl_path}"\nphone_authority ='
-        node.config_path.write_text(node.config_path.read_text().replace("phone_authority =", setting))
+        text = node.config_path.read_text()
+        node.config_path.write_text(text.replace("phone_authority =", setting))
         node.restart()
     return cluster
 
@@ -76,7 +77,7 @@ def load_crl(cluster, contents):
 
 def test_reload_cuts_off_only_the_listed_certificate(cluster, tmp_path):
     def issue_config(authority, name, serial):
-        credential = issue_certificate(authority, tmp_path / name, serial, "basicConstraints=CA:FALSE")
+        credential = issue_certificate(authority, tmp_path / name, serial)
         return cluster.write_agent_config(*credential)
 
     stolen_path = issue_config(cluster.authority, "stolen", 7)
@@ -99,7 +100,7 @@ def test_reload_cuts_off_only_the_listed_certificate(cluster, tmp_path):
 def test_listed_intermediate_gets_no_handshake(cluster, tmp_path):
     issue_certificate(cluster.authority, tmp_path / "branch", 9, "basicConstraints=CA:TRUE")
     config_path = cluster.write_agent_config(
-        *issue_certificate(tmp_path / "branch", tmp_path / "desk", 1, "basicConstraints=CA:FALSE")
+        *issue_certificate(tmp_path / "branch", tmp_path / "desk", 1)
     )
     cluster.start_agent(config_path=config_path).kill()
     pem = make_crl(cluster.authority, [9]).replace(b"\n", b"\r\n")
@@ -114,7 +115,8 @@ def test_listener_closes_the_connection_and_refuses_its_ticket(cluster):
     with ListenerClient(context, "erin", "tls") as client:
         client.connect(listener)
         client.exchange_keepalive()
-        load_crl(cluster, make_crl(cluster.authority, [load_certificate(credential[0]).serial_number]))
+        serial = load_certificate(credential[0]).serial_number
+        load_crl(cluster, make_crl(cluster.authority, [serial]))
         client.wait_for_close(timeout_s=5)
         assert_refused(client, listener)
 

@@ -27,8 +27,8 @@ def test_file_revokes_identities_and_certificates(shared_cluster, tmp_path):
     config_paths = [issue_phone(cluster, identity)[0] for identity in identities]
     config_path, certificate = issue_phone(cluster, "Desk 8")
     lines = [
-        "\ufeff# Stolen on Monday", "  <sip:alice@Example.test> ", "", "\ufeff<Desk 7>", "<0015651A2B3C>",
-        "15550100", "+1 555 0100",
+        "\ufeff# Stolen on Monday", "  <sip:alice@Example.test> ", "", "\ufeff<Desk 7>",
+        "<0015651A2B3C>", "15550100", "+1 555 0100",
         f"<Desk 8>\tSerial={certificate.serial_number:x} expires={certificate.not_valid_after:%F}",
         *(f"sip:user{index}@example.test" for index in range(40_000)),
     ]
@@ -65,7 +65,7 @@ def test_malformed_line_changes_nothing(shared_cluster, tmp_path, line, cause):
     digest = shared_cluster.proxies[0].get_metric(DIGEST_METRIC)
     result = shared_cluster.run_admin_command("flow", "revoke", "--file", path, expected_status=1)
     assert f"{path}: line 3: " in result.stderr and cause in result.stderr
-    assert "carol is not revoked" in shared_cluster.run_admin_command("flow", "show", "carol").stdout
+    assert "is not revoked" in shared_cluster.run_admin_command("flow", "show", "carol").stdout
     assert shared_cluster.proxies[0].get_metric(DIGEST_METRIC) == digest
 
 

@@ -24,6 +24,8 @@ RevocationEntry make_entry(std::string_view identity, std::uint64_t version,
 class RecordReplicaTest : public testing::Test {
  protected:
   struct Node {
+    Node(const RecordPeer& self, const PublicKey& key) : peer(self), replica(self.name, key) {}
+
     RecordPeer peer;
     RecordReplica replica;
     AdminRecords& records = replica.get_records();
@@ -31,7 +33,7 @@ class RecordReplicaTest : public testing::Test {
   };
 
   Node& add_node(const std::string& name, net::NodeRole role = kStore) {
-    return nodes_.emplace_back(RecordPeer{name, role}, RecordReplica(name, public_key_));
+    return nodes_.emplace_back(RecordPeer{name, role}, public_key_);
   }
 
   // Returns the signed batches.
@@ -115,6 +117,7 @@ TEST_F(RecordReplicaTest, RandomConcurrentChangesMergeInAnyOrder) {
 TEST_F(RecordReplicaTest, SendsOnlyTheChangedBatchOfALargeSet) {
   Node &a = add_node("a"), &b = add_node("b");
   std::vector<RevocationEntry> entries;
+  entries.reserve(50'000);
   for (int index = 0; index < 50'000; ++index)
     entries.push_back(make_entry(std::to_string(index), 1));
   write_entries(a, entries);
