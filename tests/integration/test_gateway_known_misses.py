@@ -35,11 +35,18 @@ def check_violations(report, violation_text):
         raise MissedBoundError(report["violations"])
 
 
-@expect_miss("refusing the core's excess requests takes all of the worker's time")
-def test_goodput_survives_an_overload_of_the_downlink(tmp_path):
+@pytest.mark.parametrize(
+    "core_limits_requests",
+    [
+        "true",
+        pytest.param("false", marks=expect_miss("refusals take most of the worker's time")),
+    ],
+)
+def test_goodput_survives_an_overload_of_the_downlink(tmp_path, core_limits_requests):
     replacements = {
         "uplink_per_s = 1000": "uplink_per_s = 100",
         "downlink_per_s = 1000": "downlink_per_s = 2000",
+        "[traffic]": f"[traffic]\ncore_limits_requests = {core_limits_requests}",
         "factor = 4": "factor = 10",
     }
     report = run_variant(tmp_path, "gateway-overload", replacements)
@@ -48,6 +55,7 @@ def test_goodput_survives_an_overload_of_the_downlink(tmp_path):
 
 def test_call_overload_leaves_no_phone_ringing(tmp_path):
     replacements = {
+        "assumed_capacity_per_s = 145": "",
         "cpu_percent = 10": "cpu_percent = 1",
         "rate_per_s = 400": "rate_per_s = 400\ncancel_percent = 90",
         "duration_s = 45": "duration_s = 70",

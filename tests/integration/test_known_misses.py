@@ -23,7 +23,7 @@ REASONS_BY_SCENARIO = {
     **{
         f"congestion/small/{name}": "a node with less than the assumed capacity recovers late"
         for name in (
-            "gateway-call-overload", "gateway-outage", "gateway-overload", "gateway-surge",
+            "gateway-call-overload", "gateway-outage", "gateway-surge",
             "keepalive-overload", "overloaded-takeover", "worker-outage",
             "worker-outage-10x-messages", "worker-surge", "worker-surge-10x-messages",
         )
@@ -57,6 +57,10 @@ def expect_miss(reason, is_strict=False):
     [
         "faults/short-nat-timeout",
         "faults/crashes-in-radio-gaps",
+        "congestion/small/gateway-overload",
+        "cores/mass-registration",
+        "cores/slow-core",
+        "overload/pbx-steps",
         *(
             pytest.param(name, marks=expect_miss(reason))
             for name, reason in REASONS_BY_SCENARIO.items()

@@ -130,6 +130,7 @@ void CoreSender::flush_messages() {
   std::ranges::sort(messages);
 
   std::vector<Connection*> connections;
+  connections.reserve(candidates.size());
   for (Gateway* gateway : candidates) {
     connections.push_back(state_.random.select_element(gateway->established));
   }

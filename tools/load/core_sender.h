@@ -4,6 +4,7 @@
 
 #include "load/lane_state.h"
 #include "net/tcp.h"
+#include "sip/message.h"
 
 namespace sigedge::load {
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr EndpointId kWindowPeer{{1}};
 constexpr std::size_t kPacketOverhead = 100;
-constexpr ReceiverLimits kLimits{1'000'000, 1 << 30, 1 << 30};
+constexpr ReceiverLimits kReceiverLimits{1'000'000, 1 << 30, 1 << 30};
 
 class CongestionWindowTest : public testing::Test, public SenderLink {
  protected:
@@ -86,7 +86,7 @@ class CongestionWindowTest : public testing::Test, public SenderLink {
   std::multimap<MonotonicTime, std::pair<ProxyId, AckFrame>> acks_;
   RttEstimator estimator_;
   MessageSender sender_{1, SIZE_MAX, *this};
-  MessageReceiver receiver_{kLimits};
+  MessageReceiver receiver_{kReceiverLimits};
   std::map<std::uint64_t, MonotonicTime> submitted_times_;
   std::map<std::uint64_t, Duration> delays_;
   std::size_t failure_count_ = 0;
