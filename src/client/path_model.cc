@@ -210,6 +210,7 @@ bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier,
     for (Route& other : routes_) {
       if (!other.is_planned || &other == &route) continue;
       other.path.timeout_count = std::min<std::uint8_t>(other.path.timeout_count, 1);
+      other.path.has_missed_round = false;
       if (std::exchange(other.path.missed_round_count, 0) != 0 && !other.path.is_probing) {
         other.path.request_keepalive(Priority::kNeeded);
       }

@@ -172,3 +172,27 @@ def test_busy_phone_moves_to_tcp_when_the_mtu_shrinks(start_cluster):
             time.sleep(0.1)
         wait_until(lambda: phone.send_results, "a send has ended")
         assert EventType.SEND_FAILED not in phone.send_results.values()
+
+
+@run_in_network_namespace
+def test_round_that_falls_in_an_outage_moves_no_route(start_cluster):
+    cluster = start_cluster(core_transport="tcp", proxies=6, keepalive_interval_s=4)
+    ports = f"{{ {','.join(str(proxy.address.port) for proxy in cluster.proxies)} }}"
+    with contextlib.ExitStack() as cleanup:
+        core = cleanup.enter_context(open_tcp_core(cluster))
+        phones = [PythonPhone(cluster, cleanup, core) for _ in range(8)]
+        wait_until(
+            lambda: all(len(phone.client.answering_addresses) == 3 for phone in phones),
+            "3 routes of each phone answer",
+        )
+        routes = [set(phone.client.answering_addresses) for phone in phones]
+        drop_packets(f"udp dport {ports}")
+        time.sleep(4)
+        drop_packets()
+        for phone in phones:  # The acknowledgement ends the silence before any plan has arrived.
+            phone.send_message(phone.make_request("ACK"))
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            for phone, addresses in zip(phones, routes):
+                assert set(phone.client.answering_addresses) <= addresses
+            time.sleep(0.05)
