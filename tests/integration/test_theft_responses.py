@@ -82,11 +82,12 @@ def test_stolen_disks(open_site, cluster):
         store_disk = read_files(store.data_directory, cluster.directory / "data/state/store-0")
         etcd_disk = read_files(member.data_directory)
         assert flow_id[3:] in store_disk and flow_id[3:] not in etcd_disk
+        assert b"sigedge revocations 1" in store_disk and b"revocation-version" in etcd_disk
         key_text = "".join(path.read_text() for path in cluster.credential_directory.glob("*.toml"))
         secrets = key_text.split('"')[1::2]
-        assert len(secrets) == 6
+        assert len(secrets) == 7
         for disk in (store_disk, etcd_disk):
-            assert b"revoked-user" in disk and b"alice@" not in disk and b"PRIVATE KEY" not in disk
+            assert not any(text in disk for text in (b"revoked-user", b"alice@", b"PRIVATE KEY"))
             assert not any(text.encode() in disk or bytes.fromhex(text) in disk for text in secrets)
         for node in (member, store):
             node.restart()
