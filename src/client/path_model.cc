@@ -61,7 +61,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     return false;
   }
   const bool is_new_carrier = carrier != carrier_;
-  if (is_new_carrier && carrier.transport == Transport::kTcp && challenge != nullptr)
+  if (is_new_carrier && carrier.transport == Transport::kTcp &&
+      (challenge != nullptr || reply != nullptr))
     budget_.spend_token(now);
   if (!record_reply(now, route, carrier, challenge != nullptr || reply != nullptr)) return false;
   if (is_new_carrier && challenge != nullptr) budget_.add_change(now, Change::kRoutes);
@@ -297,7 +298,8 @@ void PathModel::record_timeouts(MonotonicTime now) {
   }
   if (!is_silent) return;
   // If keepalives are lost too, then lost MTU probes say nothing about their size.
-  if (has_lost_keepalive && carrier_.transport == Transport::kUdp && size_deadline_ != kNoDeadline) {
+  if (has_lost_keepalive && carrier_.transport == Transport::kUdp &&
+      size_deadline_ != kNoDeadline) {
     size_deadline_ = kNoDeadline;
     lost_probe_count_ = 0;
   }

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import itertools
 import math
 from collections.abc import Callable, Iterator
 
@@ -135,8 +136,18 @@ def list_control_times(link: AccessRecord) -> list[float]:
 def list_credits(record: NetworkRecord, link: AccessRecord) -> list[tuple[float, int]]:
     """Return the time and constant of each change that the audit has caused. Loss adds none."""
     credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
-    credits += [(time, ACCESS_CHANGE_CREDITS[change]) for time, change in link.changes]
     uplink_packets = [packet for packet in link.packets if not packet.is_downlink]
+    # An idle phone changes its transport only once it has a reason to probe.
+    path_packets = [packet for packet in uplink_packets if packet.size != MTU_PROBE_SIZE]
+    switch_times = [
+        after.time
+        for before, after in itertools.pairwise(path_packets)
+        if before.is_tcp != after.is_tcp
+    ]
+    for time, change in link.changes:
+        if change == AccessChange.TRANSPORT:
+            time = next((item for item in switch_times if item > time), time)
+        credits.append((time, ACCESS_CHANGE_CREDITS[change]))
     for (start_time, end_time), failed_ips in list_proxy_outages(record):
         for ip in failed_ips:
             packets = [packet for packet in uplink_packets if packet.proxy_ip == ip]
