@@ -502,10 +502,15 @@ void PathModel::check_size(MonotonicTime now, PathOutput& output) {
   while (!indexes.empty() && get_standing(routes_[indexes.back()]) != Standing::kWorking) {
     indexes.pop_back();
   }
-  if (indexes.empty() || !try_spend(now, size_check_)) return;
-  Route& route = routes_[indexes[lost_probe_count_ % indexes.size()]];
   const bool tries_tcp =
       carrier_.transport == Transport::kUdp && lost_probe_count_ >= kLostProbesBeforeTcp;
+  // Without the probe beside it, TCP always wins. An idle phone leaves both to a later round.
+  if (tries_tcp && size_check_ == Priority::kOptional &&
+      budget_.get_spending_time(now, size_check_, /*token_count=*/2) > now) {
+    return;
+  }
+  if (indexes.empty() || !try_spend(now, size_check_)) return;
+  Route& route = routes_[indexes[lost_probe_count_ % indexes.size()]];
   // If the proxy answers on TCP but not this probe, then the size was the cause of the losses. A
   // message that waits for TCP gets the last token.
   if (!tries_tcp || try_spend(now, size_check_)) output.send_mtu_probe(route);
