@@ -49,6 +49,8 @@ needs the thousands of phones of `sigedge-load`.
 The first version also applied the bound to drains, and the replacement of all proxies failed it with 1.88. P8 speaks of failures and returns. Moving a route
 takes three packets, so no design can move all three routes within one interval at 1.25 times. The report's peak still includes drains.
 
+The bound is checked only with three routes. With two, a second route within one interval takes as many packets as a round, which is a miss against the promise.
+
 ## Scenarios that stated the old promise
 
 `faults/successive-crashes` expected a repair within 5 s between three crashes 5 s apart. The new routes lost 35 of its 4,349 messages, within the new P2.

@@ -27,5 +27,7 @@ Both runs were invalid, because the generator lagged on a shared machine, and th
 ## Still missed
 
 - Phones without a verdict back off from 100 ms and only at every third failure, so they fill the link for the first 25 s, and many get no flow within 15 s. A steeper backoff after a timeout was not tried.
+- A valid run of `routes/reconnect-storm` lost 477 of 103,952 messages and duplicated 2,260. A proxy learns its capacity only from losses, and admits every handshake until then.
+- A phone waits up to 1.5 times a hint, so a hint of over 30 s can exceed the 15 s that the checker allows after its end. That limit was left as it is, and a cap of 30 s was not measured.
 - The phones that were told 60 s return together, and fill the link again for some seconds.
 - No design can answer 3,300 attempts at once on such a link, so `routes/reconnect-storm` spreads them over one interval, and the burst declares an overload.

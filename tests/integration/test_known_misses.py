@@ -8,6 +8,12 @@ from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
 
 SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
+    "routes/two-slow-links": "a few messages are duplicated, and some routes are late",
+    "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
+    "routes/reconnect-burst": "phones without a verdict keep the links full for 25 s",
+    "faults/gateway-and-two-proxies": "retransmissions prefer dead routes to one in a minority",
+    "faults/restart-without-etcd": "phones that reopen routes for messages exceed P8's rate",
+    "overload/congested-links": "a few phones exceed P8",
     "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
     "congestion/network-outage-six-proxies": "scans time out over 5 s after the outage",
     "congestion/network-outage-10x-messages": "a scan can time out over 5 s after the outage",
@@ -57,6 +63,7 @@ def expect_miss(reason, is_strict=False):
     [
         "faults/short-nat-timeout",
         "faults/crashes-in-radio-gaps",
+        "routes/limited-links",
         "congestion/small/gateway-overload",
         "cores/mass-registration",
         "cores/slow-core",

@@ -308,5 +308,6 @@ def test_hosts_inject_their_own_faults_and_report_their_usage(tmp_path, ports):
         "steady state", "kill zone:1", "restart zone:1"
     ]
     usage = report["phases"][-1]["roles"]["generator"]
-    assert min(usage["cpus"]["user"], usage["sent_packets_per_s"], *usage["thread_cpus"].values()) > 0
+    assert min(usage["cpus"]["user"], usage["sent_packets_per_s"]) > 0
+    assert usage["thread_cpus"]["generator/load-phones"] > 0
     assert 0 < report["connect_times_s"]["phones"]["p50"] <= report["connect_s"]

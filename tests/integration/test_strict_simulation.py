@@ -35,3 +35,9 @@ def make_failing_case(check_name, profile, seed_count, reason):
 )
 def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
     run_simulator(seed_count, f"--strict={check_name}", f"--profile={profile}")
+
+
+@pytest.mark.slow
+@expect_miss("about 0.25% of the seeds miss a message's or a repair's deadline")
+def test_many_seeds_meet_their_bounds():
+    run_simulator(4000)
