@@ -66,5 +66,6 @@ Not built:
   misses what is unread, so up to 6 s of work is admitted, and refusals continue for 5 s after a surge of 2 s. A shorter allowance would lose the bursts that P2 covers. Only a window would tell a proxy what is unread.
 - While the allowance is being used up, some refusals took 3 s. We did not trace them. A busy phone's requests then wait for its congestion window.
 - Admission of calls still oscillates, with a period of about 12 s, because a call causes its work seconds later. The calibrated `gateway-call-overload` completed 93.5 calls/s, of a goal of 94.
-- At 85% of the measured capacity, the surge scenario still lost messages from 15 s later in two runs. Each loss began when the worker's throughput fell below the load, on a machine whose other CPUs were saturated.
+- At 85% of the measured capacity, the surge scenario lost messages from 15 s later in two runs of earlier builds, and none in one run of the final one. The outage scenario lost 2,285 in its one run. The surges' losses began when the worker's throughput fell below the load, on a machine whose other CPUs were saturated.
+- With 95% downlink at five times the capacity, one run on shared CPUs delivered 77% of the calibrated goodput. The core sends about 1.5 times what is admitted, which by the formula costs 15%.
 - The full-size scenarios were not run.
