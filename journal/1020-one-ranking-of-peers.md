@@ -14,6 +14,10 @@ calls/s, on 4 cores. Delays are added delays. The new figures include the core's
 The duplicates of the last row are SIP retransmissions, mostly the core's: a run with only uplink had 2. On the lossy link, the p99 of single seconds was 98 to 180 ms in three of 40:
 the first two of the loss, and the one in which the gateway's hold ended and it relapsed.
 
+Those runs had two routes and alerts. With three routes, `silent-gateway` gave a p99 of 6 ms and at most 852 ms, and no delay from 300 ms after the stop. But
+`gateway-crashes` then reached 2,534 ms. It kills a proxy first, and phones now learn of that up to a round late. Until then, one of their copies is lost, so the diversion of the other probably lacks its
+quorum, and they may retransmit to the dead proxy. That is not traced. It is a known issue.
+
 ## The rule
 
 `PeerRanking` gets one delay for each peer. A lost probe is a probe whose age grows, so loss needs no term of its own.

@@ -22,6 +22,7 @@ REASONS_BY_SCENARIO = {
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
     "radio-gaps/gaps-gateway-drain": "the checker credits no challenge after a return to UDP",
+    "gateways/gateway-crashes": "a diversion lacks its quorum while a phone uses a dead proxy",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "calls/core-kill": "a call can ring slightly late",
     "congestion/network-surge": "the link can need over 15 s",
@@ -42,6 +43,7 @@ REASONS_BY_SCENARIO = {
 # In these scenarios, a violation without this prefix is not the expected failure.
 VIOLATION_PREFIXES_BY_SCENARIO = {
     "calls/core-kill": "a call's added delay until ringing",
+    "gateways/gateway-crashes": "expect.max_added_delay_ms",
     "overload/misbehaving-phones": "expect.max_p99_ms",
     "congestion/network-outage-10x-messages": "P6: without a fault, a handshake got neither",
     "radio-gaps/gaps-gateway-drain": "P8: a phone sent too many",
