@@ -55,3 +55,6 @@ The bound is checked only with three routes. With two, a second route within one
 
 `faults/successive-crashes` expected a repair within 5 s between three crashes 5 s apart. The new routes lost 35 of its 4,349 messages, within the new P2.
 Its third crash now comes when P2 has promised a second route, and it still expects no loss. `takeover/repair` expects the third route in place of the second.
+
+The `congestion/network-*` scenarios put a link at 85% of its limit. A proxy's busier direction is now the inbound one, with 235 packets/s instead of 170, so they began at 118% and lost
+messages before their event. Their limits are 280 and 620 packets/s instead of 200 and 580, which is 85% again.

@@ -8,6 +8,8 @@ from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
 
 SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
+    "routes/two-proxies-together": "a message whose two routes have failed waits for a timeout",
+    "routes/two-proxies-1500-ms": "a message whose two routes have failed waits for a timeout",
     "routes/two-slow-links": "a few messages are duplicated, and some routes are late",
     "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
     "routes/reconnect-burst": "phones without a verdict keep the links full for 25 s",
@@ -15,13 +17,11 @@ REASONS_BY_SCENARIO = {
     "faults/restart-without-etcd": "phones that reopen routes for messages exceed P8's rate",
     "overload/congested-links": "a few phones exceed P8",
     "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
-    "congestion/network-outage-six-proxies": "scans time out over 5 s after the outage",
-    "congestion/network-outage-10x-messages": "a scan can time out over 5 s after the outage",
+    "congestion/network-surge-10x-messages": "the link can need over 15 s",
     "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
-    "radio-gaps/gaps-gateway-drain": "the checker credits no challenge after a return to UDP",
     "gateways/gateway-crashes": "a diversion lacks its quorum while a phone uses a dead proxy",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "calls/core-kill": "a call can ring slightly late",
@@ -42,11 +42,11 @@ REASONS_BY_SCENARIO = {
 }
 # In these scenarios, a violation without this prefix is not the expected failure.
 VIOLATION_PREFIXES_BY_SCENARIO = {
+    "routes/two-proxies-together": "expect.max_added_delay_p999_ms",
+    "routes/two-proxies-1500-ms": "expect.max_added_delay_p999_ms",
     "calls/core-kill": "a call's added delay until ringing",
     "gateways/gateway-crashes": "expect.max_added_delay_ms",
     "overload/misbehaving-phones": "expect.max_p99_ms",
-    "congestion/network-outage-10x-messages": "P6: without a fault, a handshake got neither",
-    "radio-gaps/gaps-gateway-drain": "P8: a phone sent too many",
 }
 
 pytestmark = pytest.mark.slow
@@ -66,6 +66,9 @@ def expect_miss(reason, is_strict=False):
         "faults/short-nat-timeout",
         "faults/crashes-in-radio-gaps",
         "routes/limited-links",
+        "radio-gaps/gaps-gateway-drain",
+        "congestion/network-outage-10x-messages",
+        "congestion/network-outage-six-proxies",
         "congestion/small/gateway-overload",
         "cores/mass-registration",
         "cores/slow-core",

@@ -70,7 +70,12 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     --get_bin(late.mapped()).undelivered_count;
     ++record_.counters[Counter::kMessagesDelivered];
   } else if (const std::size_t age = first_index_ - index; age <= retired_summaries_.size()) {
-    duplicates_.push_back({retired_summaries_[retired_summaries_.size() - age], now});
+    CopySummary& summary = retired_summaries_[retired_summaries_.size() - age];
+    if (summary.absorbable_copy_count > 0) {
+      --summary.absorbable_copy_count;
+    } else {
+      duplicates_.push_back({summary, now});
+    }
   } else {
     ++record_.counters[Counter::kMessagesDuplicated];
     record_.add_violation("I8: a message was delivered again long after its deadline",
@@ -205,12 +210,14 @@ MessageLedger::CopySummary MessageLedger::summarize_copies(const Entry& entry) c
   return {
       std::chrono::floor<std::chrono::milliseconds>(message.scheduled_at), message.phone_index,
       message.direction,
-      message.direction == Direction::kUplink ? may_be_retransmitted : entry.open_copy_count > 1};
+      message.direction == Direction::kUplink ? may_be_retransmitted : entry.open_copy_count > 1,
+      entry.absorbable_copy_count};
 }
 
 void MessageLedger::judge_duplicate(const Duplicate& duplicate, const FaultTimeline& timeline) {
   ++record_.counters[Counter::kMessagesDuplicated];
-  const auto& [scheduled_at, phone_index, direction, may_be_resent] = duplicate.message;
+  const auto& [scheduled_at, phone_index, direction, may_be_resent, absorbable_count] =
+      duplicate.message;
   const Incident incident = make_incident(
       {.scheduled_at = scheduled_at, .phone_index = phone_index, .direction = direction},
       duplicate.delivered_at,

@@ -114,6 +114,7 @@ class MessageLedger {
     std::uint32_t phone_index = 0;
     Direction direction = Direction::kUplink;
     bool may_be_resent = false;  // By a phone after a timeout, or by the core.
+    std::uint8_t absorbable_copy_count = 0;
   };
 
   struct Duplicate {

@@ -180,6 +180,17 @@ TEST_F(MessageLedgerTest, DuplicateOfRetiredMessageNeedsRetransmissionToo) {
               ElementsAre(HasSubstr("the core twice without a retransmission")));
 }
 
+TEST_F(MessageLedgerTest, EachRetransmissionOfCoreMayArriveOnceAfterRetirement) {
+  const MessageIndex index = send_message(1s, 0, Direction::kDownlink);
+  ledger.record_core_retransmission(index);
+  ledger.record_delivery(index, 2s);
+  EXPECT_THAT(finish_run(), IsEmpty());
+  ledger.record_delivery(index, 14s);
+  EXPECT_THAT(finish_run(), IsEmpty());
+  ledger.record_delivery(index, 15s);
+  EXPECT_THAT(finish_run(), ElementsAre(StartsWith("I8")));
+}
+
 TEST_F(MessageLedgerTest, OnlyMessageThatCoreResentMayReachPhoneTwice) {
   const auto deliver_twice = [&](std::size_t write_count) {
     const MessageIndex index = send_message(1s, 0, Direction::kDownlink);
