@@ -291,8 +291,11 @@ void PathModel::record_timeouts(MonotonicTime now) {
     Path& path = route.path;
     if (!path.has_replied() || path.timeout_count != 0) continue;
     is_silent = false;
-    // Its plan was ignored in favour of a route that has now timed out.
-    if (needs_plan_ && path.is_isolated() && is_trusted(route) && !path.is_probing) {
+    // Its plan or its resync was passed over in favour of a route that has now timed out.
+    const bool has_ignored_plan = needs_plan_ && path.is_isolated() && is_trusted(route);
+    const bool has_ignored_resync = path.state == State::kOpening && path.attempt_count == 0 &&
+                                    count_working_routes() < required_count_;
+    if ((has_ignored_plan || has_ignored_resync) && !path.is_probing) {
       path.request_keepalive(Priority::kNeeded);
     }
   }
