@@ -54,6 +54,9 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     size_check_ = Priority::kNone;
     size_deadline_ = kNoDeadline;
     lost_probe_count_ = 0;
+    // A route that is open on TCP will challenge the new path.
+    if (carrier_.transport == Transport::kTcp && count_working_routes() != 0)
+      budget_.add_change(now, Change::kRoutes);
     change_carrier({Transport::kUdp, carrier_.ip_version});
   }
   if (!is_reply(frames)) {
@@ -291,11 +294,8 @@ void PathModel::record_timeouts(MonotonicTime now) {
     Path& path = route.path;
     if (!path.has_replied() || path.timeout_count != 0) continue;
     is_silent = false;
-    // Its plan or its resync was passed over in favour of a route that has now timed out.
-    const bool has_ignored_plan = needs_plan_ && path.is_isolated() && is_trusted(route);
-    const bool has_ignored_resync = path.state == State::kOpening && path.attempt_count == 0 &&
-                                    count_working_routes() < required_count_;
-    if ((has_ignored_plan || has_ignored_resync) && !path.is_probing) {
+    // Its plan was ignored in favour of a route that has now timed out.
+    if (needs_plan_ && path.is_isolated() && is_trusted(route) && !path.is_probing) {
       path.request_keepalive(Priority::kNeeded);
     }
   }
@@ -436,12 +436,17 @@ void PathModel::open_required_routes(MonotonicTime now) {
   std::size_t open_count = std::ranges::count_if(routes_, [](const Route& route) {
     return route.is_planned && route.path.state == State::kOpen && !route.path.has_failed();
   });
+  const std::size_t missed_count = std::ranges::count_if(routes_, [](const Route& route) {
+    return route.is_planned && route.path.state == State::kOpen &&
+           route.path.missed_round_count == 1;
+  });
   for (const std::uint8_t index : rank_routes(routes_)) {
     Path& path = routes_[index].path;
     if (!routes_[index].is_planned || path.state == State::kOpen) continue;
-    if (open_count++ >= required_count_) return;
-    if (path.is_probing) continue;
     const bool is_first = path.timeout_count == 0 && !path.is_unavailable;
+    // One missed keepalive of an open route justifies a first attempt, but no retry.
+    if (open_count++ >= required_count_ + (is_first ? missed_count : 0) || path.is_probing)
+      continue;
     const bool may_retry = !search_.is_silent() && !path.has_failed() &&
                            (path.is_unavailable || path.attempt_count <= kMaxRetryCount);
     if (!is_first && !may_retry) continue;
