@@ -106,7 +106,11 @@ void Flow::send_fragment(MonotonicTime now, ProxyId proxy_id, const Frame& fragm
   if (route == nullptr) return;
   FrameList frames{fragment};
   if (gateway_name) frames.emplace_back(*gateway_name);
-  send_frames(*route, paths_.get_carrier(), frames);
+  Carrier carrier = paths_.get_carrier();
+  const bool lacks_connection = carrier.transport == Transport::kTcp && !route->path.has_replied();
+  if (lacks_connection) carrier.transport = Transport::kUdp;
+  send_frames(*route, carrier, frames);
+  if (lacks_connection) return;
   paths_.record_fragment_sent(now, *route);
 }
 

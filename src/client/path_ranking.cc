@@ -44,11 +44,14 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
                                  Transport transport) {
   PeerRoutes selected;
   RouteIndexes ranked = rank_routes(routes);
-  // Only a keepalive may open a connection, because the budget pays for that.
+  // Only a keepalive may open a connection, because the budget pays for that. Without any,
+  // fragments try UDP.
   const auto lacks_connection = [&](std::uint8_t index) {
     return transport == Transport::kTcp && !routes[index].path.has_replied();
   };
-  ranked.erase(std::remove_if(ranked.begin(), ranked.end(), lacks_connection), ranked.end());
+  if (!std::ranges::all_of(ranked, lacks_connection)) {
+    ranked.erase(std::remove_if(ranked.begin(), ranked.end(), lacks_connection), ranked.end());
+  }
   if (ranked.empty()) return selected;
   const Route& first = routes[ranked[0]];
   // Without offers, each of two copies would be diverted, and would need the other.
@@ -67,6 +70,8 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
     const Route& route = routes[index];
     if (get_standing(route) == Standing::kSpare && !needs_spares) break;
     selected.proxies.push_back(route.entry.proxy_id);
+    if (get_standing(route) == Standing::kMinority && first.path.timeout_count != 0)
+      selected.last_resort = route.entry.proxy_id;
     const bool may_work = is_silent || selected.proxies.size() <= copy_count ||
                           (route.path.timeout_count == 0 && !route.path.is_unavailable);
     selected.silent_count = may_work ? 0 : selected.silent_count + 1;
@@ -89,13 +94,13 @@ bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, Gat
 // A proxy that may be on the smaller side of a partition lacks gateways that are still running.
 bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
                                int timeout_count) {
-  constexpr int kTimeoutsBeforeDiversion = 3;
   bool has_better_route = false;
   for (const Route& route : routes) {
     const Path& path = route.path;
     if (route.entry.proxy_id != proxy_id) {
-      const bool may_work = path.timeout_count == 0 || (timeout_count < kTimeoutsBeforeDiversion &&
-                                                        path.missed_round_count == 0);
+      const bool may_work =
+          path.timeout_count == 0 ||
+          (timeout_count < PeerRoutes::kLastResortTimeoutCount && path.missed_round_count == 0);
       has_better_route |=
           route.is_planned && may_work && !path.is_unavailable && path.offers_gateway(gateway_id);
     } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {

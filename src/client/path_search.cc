@@ -106,6 +106,7 @@ PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_u
                                                std::uint16_t& step_number) const {
   const auto& [now, options, routes, output, budget, carrier, interval, has_messages] = context;
   const bool is_on_udp = carrier.transport == Transport::kUdp;
+  const bool is_long = now - silent_since_ > interval * 7 / 8;
   Attempt attempt{.carrier = carrier};
   for (bool is_eligible = is_discovery_due_; !is_eligible;) {
     const std::size_t pass_number = step_number / kSteps.size();
@@ -122,6 +123,7 @@ PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_u
     if (step.changes_transport) {
       attempt.carrier.transport = is_on_udp ? Transport::kTcp : Transport::kUdp;
       if (is_on_udp && (!is_urgent || !options.has_tcp_fallback)) continue;
+      if (!is_on_udp && !is_urgent && !is_long && attempt_count_ != 0) continue;
     }
     const bool is_plain = step.route_index != kDiscovery && !step.changes_ip_version;
     // A waiting message's retransmissions repeat these steps on UDP. On TCP, a connection repeats
@@ -129,7 +131,7 @@ PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_u
     const bool is_repetition =
         is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number == 1;
     if (is_plain && !step.changes_transport && is_repetition) continue;
-    is_eligible = is_plain || is_urgent || now - silent_since_ > interval * 7 / 8;
+    is_eligible = is_plain || is_urgent || is_long;
   }
   return attempt;
 }

@@ -16,6 +16,8 @@ namespace sigedge {
 
 // How a peer can be reached now.
 struct PeerRoutes {
+  static constexpr int kLastResortTimeoutCount = 3;
+
   ProxyIdList proxies;  // Best first. While it is empty, the other fields may have any value.
   RttEstimator rtt;
   ClusterTime cluster_time;
@@ -23,6 +25,8 @@ struct PeerRoutes {
   // Of the proxies at the end of the list that are known not to answer. They get no second copy,
   // and only a message's first retransmissions.
   std::size_t silent_count = 0;
+  // It answers, but ranks behind some that do not. It gets one retransmission out of turn.
+  std::optional<ProxyId> last_resort;
   Duration min_timeout{};
   std::optional<GatewayId> gateway_id;  // That a phone's new message names.
 };
