@@ -315,7 +315,7 @@ bool Flow::apply_resync(MonotonicTime now, const FrameList& frames, const Epoch&
   if (is_new_epoch) open_epoch(*route, epoch);
   route->latest_echo = trigger;
   has_resynced_ = true;
-  if (has_moved) paths_.record_move();
+  if (has_moved) paths_.record_move(*route);
   paths_.record_resync(now, *route, get_carrier(*route, path), is_new_epoch);
   return true;
 }

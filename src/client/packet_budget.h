@@ -17,7 +17,7 @@ enum class Priority : std::int8_t {
 };
 
 // A real change. The value is the number of tokens that it adds for a short time.
-enum class Change : std::uint8_t { kAnswer = 1, kRoutes = 2, kEpoch = 3, kNetwork = 16 };
+enum class Change : std::uint8_t { kAnswer = 1, kAddress = 3, kEpoch = 3, kNetwork = 16 };
 
 // One token pays for one connection attempt, or one datagram without a fragment or an
 // acknowledgement. Only time and real changes add tokens, so loss cannot raise a phone's rate (P8).

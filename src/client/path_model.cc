@@ -54,10 +54,9 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     size_check_ = Priority::kNone;
     size_deadline_ = kNoDeadline;
     lost_probe_count_ = 0;
-    // A route that is open on TCP will challenge the new path.
-    if (carrier_.transport == Transport::kTcp && count_working_routes() != 0)
-      budget_.add_change(now, Change::kRoutes);
+    const bool was_on_tcp = carrier_.transport == Transport::kTcp;
     change_carrier({Transport::kUdp, carrier_.ip_version});
+    if (was_on_tcp) path.due = Priority::kPeriodic;
   }
   if (!is_reply(frames)) {
     idle_since_ = now;
@@ -68,7 +67,6 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
       (challenge != nullptr || reply != nullptr))
     budget_.spend_token(now);
   if (!record_reply(now, route, carrier, challenge != nullptr || reply != nullptr)) return false;
-  if (is_new_carrier && challenge != nullptr) budget_.add_change(now, Change::kRoutes);
   const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
   if (is_unavailable || reply != nullptr || find_frame<AckFrame>(frames) != nullptr) {
     path.is_unavailable = is_unavailable;
@@ -119,7 +117,6 @@ void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan,
       // A proxy that may be cut off plans one that it takes for lost, which deserves no retry.
       if (is_lost) path.missed_round_count = Path::kMissedRoundsBeforeFailure;
     } else if (is_lost) {
-      if (path.state != State::kClosed) budget_.add_change(now, Change::kRoutes);
       path = {};
     } else if (path.state == State::kClosed) {
       path.due = Priority::kNone;
@@ -141,6 +138,16 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
     path.request_keepalive(Priority::kNeeded);
   }
   if (is_new_epoch) record_epoch(now, route.entry.epoch);
+}
+
+void PathModel::record_move(Route& moved) {
+  needs_plan_ = true;
+  for (Route& route : routes_) {
+    if (&route == &moved || route.entry.address != moved.entry.address || !route.is_planned)
+      continue;
+    route.path = {.timeout_count = 1, .missed_round_count = Path::kMissedRoundsBeforeFailure};
+    moved.is_planned = true;
+  }
 }
 
 void PathModel::record_prompt(MonotonicTime now, Route* sender, const Epoch& epoch) {
@@ -239,23 +246,17 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
     // Just after a reply through another route, only this one's NAT mapping has expired.
     if (now > validated_at_ + path.get_probe_timeout() || path.reply_age == 0) {
       revalidate_paths();
-      budget_.add_change(now, Change::kRoutes);
     }
   }
-  // The first route to see a new address or carrier has added that change.
-  if (path.state == State::kMoved && !path.challenge_token && path.has_free_answer &&
-      challenge.is_address_change &&
-      std::ranges::any_of(routes_, &Path::has_replied, &Route::path)) {
-    budget_.add_change(now, Change::kRoutes);
-  }
+  const Change change =
+      challenge.is_address_change && !path.challenge_token ? Change::kAddress : Change::kAnswer;
   route.is_planned |= path.state == State::kClosed;
   path.state = path.state >= State::kMoved ? State::kMoved : State::kOpening;
   path.is_probing = false;
   path.reply_deadline = kNoDeadline;
   // Behind a NAT that rebinds for each datagram, every answer causes a new challenge.
   const bool is_new = std::exchange(path.challenge_token, challenge.token) != challenge.token;
-  if (is_new && std::exchange(path.has_free_answer, false))
-    budget_.add_change(now, Change::kAnswer);
+  if (is_new && std::exchange(path.has_free_answer, false)) budget_.add_change(now, change);
   path.due = Priority::kNeeded;
 }
 
@@ -357,7 +358,6 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   next_deadline_ = round_deadline_;
   if (const auto fallback = search_.take_fallback(now, next_deadline_)) {
     change_carrier(fallback->carrier);
-    budget_.add_change(now, Change::kRoutes);
     if (Route* route = routes_.find_route(fallback->proxy_id))
       route->path.due = Priority::kPeriodic;
   }

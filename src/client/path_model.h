@@ -34,7 +34,7 @@ class PathModel {
                    const std::optional<GatewayOfferFrame>& offer);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
   // A proxy has a new address, so others may have too.
-  void record_move() { needs_plan_ = true; }
+  void record_move(Route& moved);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
   void record_prompt(MonotonicTime now, Route* sender, const Epoch& epoch);

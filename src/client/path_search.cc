@@ -16,12 +16,12 @@ struct Step {
 constexpr auto kSteps = std::to_array<Step>({{0},
                                              {0, true},
                                              {0, false, true},
+                                             {1},
+                                             {2},
                                              {1, true},
                                              {0, true, true},
                                              {1, false, true},
-                                             {2},
                                              {kDiscovery},
-                                             {1},
                                              {1, true, true},
                                              {kDiscovery, false, true},
                                              {kDiscovery}});
@@ -85,7 +85,9 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
                                       : has_messages ? std::max(now, silent_since_ + kRadioGap)
                                                      : kNoDeadline;
   const MonotonicTime due_at =
-      std::max(attempted_at_ + (has_messages ? timeout_ : compute_backoff(timeout_, backoff_count)),
+      std::max(attempted_at_ + (has_messages ? timeout_
+                                             : std::min(compute_backoff(timeout_, backoff_count),
+                                                        std::max(timeout_, interval / 2))),
                std::min(budget.get_spending_time(now, priority, token_count),
                         budget.get_spending_time(unreserved_at, Priority::kPeriodic, token_count)));
   if (due_at > now) {
@@ -130,7 +132,8 @@ PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_u
     // its latest datagram.
     const bool is_repetition =
         is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number == 1;
-    if (is_plain && !step.changes_transport && is_repetition) continue;
+    const bool was_tried = is_new_network_ && pass_number == 0 && step.route_index == 1;
+    if (is_plain && !step.changes_transport && (is_repetition || was_tried)) continue;
     is_eligible = is_plain || is_urgent || is_long;
   }
   return attempt;

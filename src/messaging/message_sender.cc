@@ -380,7 +380,7 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   if (message.current_proxies.empty()) {
     first_proxy = find_untried_route(routes, count_eligible_routes(routes, message.timeout_count),
                                      tried_proxies);
-    if (routes.last_resort && message.timeout_count == PeerRoutes::kLastResortTimeoutCount)
+    if (routes.last_resort && message.timeout_count >= PeerRoutes::kLastResortTimeoutCount)
       first_proxy = routes.last_resort;
     if (!first_proxy) return false;
     if (!try_enter_window(now, message)) return true;

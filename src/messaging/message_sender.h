@@ -25,7 +25,7 @@ struct PeerRoutes {
   // Of the proxies at the end of the list that are known not to answer. They get no second copy,
   // and only a message's first retransmissions.
   std::size_t silent_count = 0;
-  // It answers, but ranks behind some that do not. It gets one retransmission out of turn.
+  // It answers, but ranks behind some that do not. It gets the later retransmissions.
   std::optional<ProxyId> last_resort;
   Duration min_timeout{};
   std::optional<GatewayId> gateway_id;  // That a phone's new message names.

@@ -33,7 +33,7 @@ TEST(ProxySearchTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveFailed
     cluster.run_for(5min);
     cluster.refuses_connections = refuses_connections;
     for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
-    EXPECT_LT(cluster.send_message(), 5s);
+    EXPECT_LT(cluster.send_message(), kSendTimeout);
     EXPECT_EQ(cluster.handshake_count, 1);
   }
 }
