@@ -52,6 +52,11 @@ The profile `control` found five more in its first 20,000 seeds, in details that
 5. One of five stores counted a majority of votes that were then withdrawn, and stayed alone in its generation for ever. A generation now lasts only as long as its votes
    until a second store has it. The model had missed this because its convergence check started from proven generations only.
 
+With revocations added, 24,000 new seeds of that profile on the final code admitted no revoked phone, deleted no live record and moved no running node. Six failed: in four, an idle phone was
+unreachable for over 60 s, and one exceeded P8 by a packet. In the sixth, every corrected node stopped during a cut, and the next store started 3 s behind, probably from a dead proxy's
+delayed requests: a repetition does not bound a one-way delay. Asking proxies for a round trip would. A replica that becomes current without one zone fails 5 of 800 seeds; one that ignores
+etcd's version passed 800, so that rule is rarely reached.
+
 ## What a tester found
 
 A model that had not written the code attacked it on real processes, and reported three faults:
@@ -65,7 +70,7 @@ A model that had not written the code attacked it on real processes, and reporte
 
 ## Cost
 
-- The code grew from 823 to 1,022 lines, although the aim was to shrink it. `StoreClock` fell from 583 to 456 lines, and from 22 members to 17. The signed generation
+- The code grew from 823 to 1,033 lines, although the aim was to shrink it. `StoreClock` fell from 583 to 466 lines, and from 22 members to 17. The signed generation
   (194 lines with its label) and `ExpiryClock` (50) are new, and the choice among wall clocks (109) moved out of it. Without the first, the README's row on corrections would have stayed.
 - A sole proxy that was frozen, and then sees all stores restart, sets the time back by the length of its freeze, down to the newest record. Its messages equal those of a
   running proxy whose stores all have fast clocks, and that case is the promised one.
