@@ -26,6 +26,7 @@ The NAT changes a phone's address by adding to one 16-bit word of it and subtrac
 | The MTU falls to 700 bytes, with that keepalive | One busy phone stayed on UDP, and 22 transactions failed | Timeouts of large fragments counted as silence, which discarded the lost MTU probes. |
 | A gap that covers a round, after two missed routes were reported at once | 7 phones, by up to 5.5; each moved two healthy routes | The flag of a missed round outlived the silence. |
 | Gaps again | 2 phones by 0.5, and one by 7 | A TCP probe that got a reply but no challenge was not charged. Two MTU probes were lost in gaps, and the third comparison had a token only for its TCP half. |
+| Gaps, after those fixes | 0 to 2 phones in each of five runs, by up to 9 | Open. While a message waits, the TCP half still gets the last token alone, wins, and moves three routes. Lost probes should probably not count if a keepalive or fragment was lost beside them. |
 | Two of six proxies isolated from phones | 9 phones had one route for 52 to 68 s; after a change, 37 to 55 s | No gateway reports such a proxy, and quiet keepalives get no reply. It remains a known issue. |
 | One route, on TCP, and its proxy is killed | A request arrived after 6.1 s | The phone retried the dead route first. |
 | All listed proxies crash, and 1 of 24 addresses runs | 5 s in one run and 106 s in another, where 0.4.0 took under 10 s | P8 now counts the connections of a scan. It remains a known issue. |
