@@ -42,9 +42,6 @@ Result<cluster::AdminConnection> read_admin_records(const cluster::Plan& plan,
 ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
   constexpr Duration kMargin = 24h;  // For the clocks of proxies, and bindings in the core.
   const ClusterTime horizon = net::read_wall_time() - kMargin;
-  const auto has_expired = [&](const auto& batch) {
-    return ClusterTime(batch->min_expiry_s * 1s) <= horizon;
-  };
   bool has_expired_entry = false;
   for (const Revocations::Bucket& bucket : admin.control.get_records().get_revocations().buckets) {
     for (const auto& batch : bucket)

@@ -265,7 +265,7 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
-    paths_.record_plan(now, plan, offer);
+    paths_.record_plan(plan, offer);
   }
   if (const auto* alternate = find_frame<AlternateRoutesFrame>(frames)) {
     routes_.apply_alternate_routes(alternate->routes);

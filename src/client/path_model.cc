@@ -97,7 +97,7 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
           find_frame<RoutePlanFrame>(frames) != nullptr || (is_validated && needs_plan_));
 }
 
-void PathModel::record_plan(MonotonicTime now, const RoutePlanFrame* plan,
+void PathModel::record_plan(const RoutePlanFrame* plan,
                             const std::optional<GatewayOfferFrame>& offer) {
   if (plan != nullptr) planned_count_ = plan->route_count;
   needs_plan_ = false;

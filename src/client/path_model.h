@@ -30,8 +30,7 @@ class PathModel {
   bool record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   // Call it after the route list beside `plan`. Without a plan, the count stays the same. `offer`
   // is that of the sender.
-  void record_plan(MonotonicTime now, const RoutePlanFrame* plan,
-                   const std::optional<GatewayOfferFrame>& offer);
+  void record_plan(const RoutePlanFrame* plan, const std::optional<GatewayOfferFrame>& offer);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
   // A proxy has a new address, so others may have too.
   void record_move(Route& moved);

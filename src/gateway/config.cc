@@ -106,17 +106,18 @@ void read_core_table(const ConfigValue& table, GatewayConfig& config) {
 
 net::TlsFiles read_core_tls_table(const ConfigValue& table, GatewayConfig& config) {
   net::TlsFiles files = config.node.tls;
+  if (!config.sip.core_uses_tls) {
+    for (const char* key : {"authority", "name", "certificate", "key"}) {
+      if (table[key].is_present()) table[key].reject(R"(no value unless core.transport is "tls")");
+    }
+    return files;
+  }
   if (table["certificate"].is_present() || table["key"].is_present()) {
     files.certificate = table["certificate"].read_path();
     files.key = table["key"].read_path();
   }
   config.core_name = table["name"].read_string("");
-  if (config.sip.core_uses_tls || table["authority"].is_present()) {
-    files.authority = table["authority"].read_path();
-  }
-  if (table.is_present() && !config.sip.core_uses_tls) {
-    table.reject(R"(no such table unless core.transport is "tls")");
-  }
+  files.authority = table["authority"].read_path();
   return files;
 }
 

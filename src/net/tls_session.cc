@@ -13,7 +13,6 @@
 #include "net/tls_credentials.h"
 
 namespace sigedge::net {
-namespace {
 
 // What OpenSSL's callbacks read and write.
 struct SessionData : BioBuffers {
@@ -23,6 +22,8 @@ struct SessionData : BioBuffers {
   std::optional<Error> verification_error;
   std::exception_ptr verification_exception;
 };
+
+namespace {
 
 SessionData& get_session_data(BIO* bio) { return static_cast<SessionData&>(get_buffers(bio)); }
 

@@ -9,7 +9,6 @@
 #include "net/buffer.h"
 
 namespace sigedge::net {
-namespace {
 
 // The storage to which one packet's msghdr points.
 struct DatagramSlot {
@@ -25,6 +24,8 @@ struct DatagramSlot {
             .msg_control = control.data()};
   }
 };
+
+namespace {
 
 void append_control_message(msghdr& header, int level, int type, const auto& value) {
   auto* const message =
@@ -72,6 +73,8 @@ PacketInfo read_packet_info(msghdr& header, PacketInfo info) {
   return info;
 }
 
+}  // namespace
+
 // Builds the headers of the datagrams that one socket sends.
 class SendHeaderBuilder {
  public:
@@ -100,8 +103,6 @@ class SendHeaderBuilder {
   int family_;
   bool is_wildcard_;
 };
-
-}  // namespace
 
 void append_segment_size(msghdr& header, std::uint16_t segment_size) {
   append_control_message(header, SOL_UDP, UDP_SEGMENT, segment_size);

@@ -56,7 +56,8 @@ std::string_view get_frame_name() {
 // Returns the names of each frame type and of its main flag.
 template <typename... Types>
 auto list_frame_names(const std::variant<Types...>& /*frame*/) {
-  return std::array{std::pair(get_frame_name<Types>(), get_main_flag(Types{}).first)...};
+  return std::array{
+      std::pair(get_frame_name<Types>(), get_main_flag(Frame(std::in_place_type<Types>)).first)...};
 }
 
 // A route's key saves a key derivation, which takes several times as long as the decryption.

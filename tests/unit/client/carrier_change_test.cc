@@ -55,7 +55,8 @@ TEST(CarrierChangeTest, BusyPhoneMovesToTcpWhenTheMtuShrinks) {
     Duration elapsed{};
     while (elapsed < 1min && cluster.get_status().transport == Transport::kUdp) {
       cluster.submit_message(1000);
-      elapsed += cluster.run_until([&] { return cluster.get_status().transport == Transport::kTcp; }, period);
+      elapsed += cluster.run_until(
+          [&] { return cluster.get_status().transport == Transport::kTcp; }, period);
     }
     EXPECT_LT(elapsed, 5s) << "period_ms=" << period / 1ms;
   }
