@@ -5,9 +5,8 @@ import pytest
 from harness.preload import build_clock_prefix
 from harness.processes import SIGEDGE
 from harness.releases import RELEASED_SIGEDGE, require_release
-from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
-from test_wall_clock import resume_and_wait_for_offsets
+from test_wall_clock import check_correction_reaches_paused_nodes, resume_and_wait_for_offsets
 
 pytestmark = [pytest.mark.slow, require_release()]
 
@@ -31,14 +30,4 @@ def test_running_store_outranks_two_that_restart_with_wrong_clocks(mixed_cluster
 
 
 def test_nodes_that_missed_a_correction_take_it(mixed_cluster, tmp_path):
-    cluster = mixed_cluster
-    restart_together(cluster.stores + cluster.proxies, build_clock_prefix(tmp_path, offset_s=3600))
-    stores, paused_nodes = cluster.stores[:2], [cluster.stores[2], *cluster.proxies]
-    for node in paused_nodes:
-        node.pause()
-    paths = [store.data_directory / "correct-time" for store in stores]
-    for path in paths:
-        path.touch()
-    restart_together(stores)
-    resume_and_wait_for_offsets(cluster, paused_nodes, [0, 0, -3600])
-    wait_until(lambda: not any(path.exists() for path in paths), "each store has deleted its file")
+    check_correction_reaches_paused_nodes(mixed_cluster, tmp_path)

@@ -63,8 +63,7 @@ def resume_and_wait_for_offsets(cluster, paused_nodes, expected_offsets_s):
     )
 
 
-def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_cluster, tmp_path):
-    cluster = start_cluster(proxies=1)
+def check_correction_reaches_paused_nodes(cluster, tmp_path):
     restart_together(cluster.stores + cluster.proxies, build_clock_prefix(tmp_path, offset_s=3600))
     stores, paused_nodes = cluster.stores[:2], [cluster.stores[2], *cluster.proxies]
     for node in paused_nodes:
@@ -75,6 +74,10 @@ def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_clust
     restart_together(stores)
     resume_and_wait_for_offsets(cluster, paused_nodes, [0, 0, -3600])
     wait_until(lambda: not any(path.exists() for path in paths), "each store has deleted its file")
+
+
+def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_cluster, tmp_path):
+    check_correction_reaches_paused_nodes(start_cluster(proxies=1), tmp_path)
 
 
 def test_corrected_time_outranks_restarted_stores_despite_a_future_record(start_cluster, tmp_path):
