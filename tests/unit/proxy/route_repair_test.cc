@@ -32,7 +32,7 @@ TEST(PeerMonitorTest, LinkIsUnreliableOnceEveryTrunkHasBeenLate) {
   monitor.set_membership(make_membership(3));
   MonotonicTime now(1h);
   for (const TrunkId trunk_id : {1, 2, 3}) monitor.handle_report(now, trunk_id, {true});
-  for (const TrunkId late_trunk_id : {0, 1, 0, 2, 0, 3}) {
+  for (const TrunkId late_trunk_id : {0, 1, 0, 2, 0, 3, 0}) {
     EXPECT_FALSE(monitor.is_link_unreliable());
     now += 500ms;
     for (const TrunkId trunk_id : {1, 2, 3}) {
