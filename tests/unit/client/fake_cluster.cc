@@ -222,14 +222,14 @@ void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const Frame
   std::vector<int> indexes = proxy.planned_indexes.value_or(listed_indexes);
   if (report != nullptr) {
     latest_report = *report;
-    std::ranges::stable_partition(indexes, [&](int index) {
+    std::stable_partition(indexes.begin(), indexes.end(), [&](int index) {
       return std::ranges::count(std::span(report->proxy_ids).subspan(report->open_count),
                                 proxies[index].id) == 0;
     });
   }
-  const std::size_t lost_count = std::ranges::stable_partition(indexes, [&](int index) {
-                                   return !proxies[index].is_lost;
-                                 }).size();
+  const std::size_t lost_count =
+      indexes.end() - std::stable_partition(indexes.begin(), indexes.end(),
+                                            [&](int index) { return !proxies[index].is_lost; });
   const std::size_t route_count = std::min(indexes.size() - lost_count,
                                            keepalive_policy.has_standby ? admitted_route_count : 1);
   indexes.resize(std::min(indexes.size(), kRouteCount));

@@ -81,7 +81,7 @@ TEST_F(FleetPlanTest, LostZoneGetsNoSubstituteAndReturnsWithinTwoRounds) {
   EXPECT_EQ(run_rounds(10), 0);
   EXPECT_EQ(count_phones(2), kPhoneCount);
   lost_ids_.clear();
-  EXPECT_NEAR(run_rounds(1), kPhoneCount * 5 / 8, 200);
+  EXPECT_NEAR(run_rounds(1), kPhoneCount * 5 / 8.0, 200);
   run_rounds(1);
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
@@ -104,7 +104,7 @@ TEST_F(FleetPlanTest, ProxyAdmitsSecondRoutesBeforeThirdOnes) {
   for (int index = 0; index < 9; ++index) capacities_[get_proxy_id(index)].admission = 0;
   EXPECT_EQ(run_rounds(5), 0);
   for (auto& entry : capacities_) entry.second.admission = RouteCapacity::kAllSecondRoutes / 4;
-  EXPECT_NEAR(run_rounds(1), kPhoneCount / 4, 200);
+  EXPECT_NEAR(run_rounds(1), kPhoneCount / 4.0, 200);
   run_rounds(10);
   EXPECT_EQ(count_phones(2), kPhoneCount);
 }
@@ -113,8 +113,8 @@ TEST_F(FleetPlanTest, RoutesFollowWeightsAndShares) {
   capacities_[get_proxy_id(0)].weight = 2 * RouteCapacity::kDefaultWeight;
   capacities_[get_proxy_id(1)].share = RouteCapacity::kFullShare / 2;
   run_rounds(10);
-  EXPECT_NEAR(count_routes(0), kPhoneCount / 2, 200);
-  EXPECT_NEAR(count_routes(1), kPhoneCount / 6, 200);
+  EXPECT_NEAR(count_routes(0), kPhoneCount / 2.0, 200);
+  EXPECT_NEAR(count_routes(1), kPhoneCount / 6.0, 200);
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
 
