@@ -154,8 +154,9 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   } else {
     // Only a core that knows this header removes it, so it never has a private identity.
     const bool is_withheld = message.method == "REGISTER" || is_privacy_requested(message);
+    constexpr std::string_view kAnonymousUri = "sip:anonymous@anonymous.invalid";
     editor.add_header(HeaderType::kRegisteredIdentity,
-                      {"<", is_withheld ? "sip:anonymous@anonymous.invalid" : identity_uri, ">"});
+                      {"<", is_withheld ? kAnonymousUri : identity_uri, ">"});
   }
   if (flow.phone_address && needs_phone_address(text)) {
     editor.add_header(HeaderType::kPhoneAddress, {to_string(*flow.phone_address)});
