@@ -119,7 +119,9 @@ EndpointId make_client_endpoint(const Credential& credential, const InstanceTag&
 
 std::string get_address_of_record(const sip::Message& message, HeaderType type) {
   const auto uri = sip::parse_uri(sip::parse_name_address(message.get_value(type)).uri);
-  if (!uri || uri->user.empty()) return {};
+  if (!uri || uri->user.empty() || uri->user.find_first_of(":;") != std::string_view::npos) {
+    return {};
+  }
   return fmt::format("sip:{}@{}", uri->user,
                      absl::AsciiStrToLower(std::string(uri->host_port.host)));
 }

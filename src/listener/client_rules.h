@@ -20,6 +20,7 @@ using InstanceTag = Identifier<struct InstanceTagTag, 6>;
 EndpointId make_client_endpoint(const Credential& credential, const InstanceTag& instance);
 
 // Returns sip:USER@HOST of the From or To header, or an empty string if that has no such URI.
+// USER has no password or parameter, which a core could ignore while a revocation does not.
 std::string get_address_of_record(const sip::Message& message, sip::HeaderType type);
 
 // Returns the instance that a REGISTER binds: a hash of its +sip.instance and reg-id (RFC 5626),

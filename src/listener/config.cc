@@ -92,6 +92,10 @@ Result<ListenerConfig> load_listener_config(const std::string& path) {
           origin.reject("SCHEME://HOST or SCHEME://HOST:PORT, without a path");
         }
       }
+      // An empty list would select the default, which is any origin.
+      if (websocket["allowed_origins"].is_present() && config.allowed_origins.empty()) {
+        websocket["allowed_origins"].reject("at least one origin");
+      }
     }
     read_limits(root["limits"], config);
   });

@@ -15,7 +15,7 @@ enum class CloseReason : std::uint8_t {
   kTimeout,   // It stalled, or the core has not accepted it in time.
   kOverflow,  // It does not read its messages, or its identity has too many connections.
   kRevoked,   // Its credential or its registration is no longer valid.
-  kDrain,
+  kDrain,     // The listener stops, or a TLS 1.2 key has reached its usage limit.
 };
 
 // The values of the `reason` metric label, indexed by CloseReason.

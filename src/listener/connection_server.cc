@@ -173,6 +173,8 @@ void ConnectionServer::handle_opening_input(MonotonicTime now, Connection& conne
                              !opening.has_sent_flight)) {
     return close_connection(connection, CloseReason::kRefused, {"too many handshakes wait"});
   }
+  // Messages may follow the client's Finished, and must be read before a FIN that follows them.
+  if (opening.has_sent_flight) connection.stream->set_read_paused(true);
   if (!handshake_timer_.is_armed()) handshake_timer_.start_at(now);
 }
 
@@ -197,6 +199,7 @@ void ConnectionServer::run_handshakes() {
 void ConnectionServer::run_handshake_step(MonotonicTime now, Connection& connection) {
   Opening& opening = *connection.opening;
   opening.is_queued = false;
+  if (opening.has_sent_flight) connection.stream->set_read_paused(false);
   if (!opening.handshake) {
     opening.handshake.emplace(HandshakeOptions{
         keys_.tls_context, keys_.ticket_keys, select_certificate_request(config_, *opening.port),
@@ -359,7 +362,11 @@ void ConnectionServer::check_next_connections(MonotonicTime now) {
     if (entry == connections_.end() || !entry->second.channel || entry->second.is_closing) continue;
     Result<> result = router_.check_acceptance(now, entry->first);
     if (result) result = check_credential(now, router_.get_credential(entry->first));
-    if (!result) close_connection(entry->second, CloseReason::kRevoked, result.error());
+    if (!result) {
+      close_connection(entry->second, CloseReason::kRevoked, result.error());
+    } else if (entry->second.channel->records.is_key_exhausted()) {
+      close_connection(entry->second, CloseReason::kDrain, {"its TLS 1.2 key is exhausted"});
+    }
   }
 }
 
@@ -392,7 +399,7 @@ void ConnectionServer::close_connection(Connection& connection, CloseReason reas
       if (reason == CloseReason::kDrain || reason == CloseReason::kRevoked) {
         connection.channel->messages.write_close(make_plaintext_sink(connection));
       }
-      connection.channel->records.write_close_notify(
+      connection.channel->records.write_closing_alert(
           [&](ByteView record) { connection.stream->write(record); });
     }
   }

@@ -49,6 +49,9 @@ class EndpointSession final : private sip::AgentTransactionOutput {
     return request_filter_.can_accept_message(now, to_string_view(content));
   }
   void receive_message(MonotonicTime now, ByteView content);
+  [[nodiscard]] bool has_matching_invite(const sip::Message& request) {
+    return transactions_.has_matching_invite(request);
+  }
 
   void handle_timeout(MonotonicTime now);
   // Any other call may change the results of these.

@@ -8,7 +8,7 @@ namespace {
 
 constexpr ShareLimits kOpenRequestLimits{.capacity = std::size_t{512} << 20,
                                          .max_share = std::size_t{16} << 20};
-constexpr std::size_t kMaxAttachmentCount = 32;
+constexpr std::size_t kMaxInstanceCount = 32;
 constexpr std::size_t kMaxUnacceptedRegisterSize = 8 << 10;
 // A client that has unregistered may still be in a call.
 constexpr Duration kMinAcceptanceLifetime = 1h;
@@ -300,12 +300,26 @@ Result<Router::Attachment*, sip::Status> Router::select_for_register(Client& cli
 
 Result<Router::Attachment*, sip::Status> Router::select_for_message(
     Client& client, const sip::Message& message, std::optional<InstanceTag> instance) {
+  // A REGISTER since their INVITE may have changed the order of the attachments.
+  if (message.method == "CANCEL" || message.method == "ACK") {
+    for (Attachment& attachment : client.attachments) {
+      const auto entry = endpoints_.find(attachment.endpoint);
+      if (client.is_authorized(attachment) && entry != endpoints_.end() && entry->second.session &&
+          entry->second.session->has_matching_invite(message)) {
+        return &attachment;
+      }
+    }
+  }
   if (client.info.credential.has_certificate()) {
     return instance ? add_attachment(client, *instance) : &client.attachments.back();
   }
   // In order: the dialog's or transaction's own, that of the sender's address, and any.
   const std::string sender = get_address_of_record(
       message, message.is_request() ? sip::HeaderType::kFrom : sip::HeaderType::kTo);
+  // A callee's messages have the address that was called, which may be another user's.
+  if (message.is_request() && !sip::is_in_dialog(message) && revocations_->is_blocked(sender)) {
+    return sip::Status{403, "Forbidden"};
+  }
   const auto rank_attachment = [&](const Attachment& attachment) {
     return std::tuple(attachment.accepted_at.has_value(), attachment.instance == instance,
                       attachment.address_of_record == sender);
@@ -320,7 +334,11 @@ Result<Router::Attachment*, sip::Status> Router::add_attachment(Client& client,
   std::vector<Attachment>& attachments = client.attachments;
   const auto attachment = std::ranges::find(attachments, instance, &Attachment::instance);
   if (attachment != attachments.end()) return &*attachment;
-  if (attachments.size() == kMaxAttachmentCount) return sip::Status{403, "Too Many Instances"};
+  // A client with a certificate also has the endpoint without an instance.
+  if (attachments.size() ==
+      kMaxInstanceCount + (client.info.credential.has_certificate() ? 1 : 0)) {
+    return sip::Status{403, "Too Many Instances"};
+  }
   return &attachments.emplace_back(
       Attachment{instance, make_client_endpoint(client.info.credential, instance)});
 }

@@ -126,9 +126,8 @@ class Router final : private EndpointHost, private SessionOutput {
   sip::Decision route_uplink(ConnectionId connection, Client& client, sip::ProxiedMessage& proxied);
   // These two return the status with which the message is refused, if there is no attachment.
   Result<Attachment*, sip::Status> select_for_register(Client& client, const sip::Message& request);
-  static Result<Attachment*, sip::Status> select_for_message(Client& client,
-                                                             const sip::Message& message,
-                                                             std::optional<InstanceTag> instance);
+  Result<Attachment*, sip::Status> select_for_message(Client& client, const sip::Message& message,
+                                                      std::optional<InstanceTag> instance);
   static Result<Attachment*, sip::Status> add_attachment(Client& client,
                                                          const InstanceTag& instance);
   Endpoint& attach_endpoint(ConnectionId connection, const Client& client,

@@ -13,8 +13,8 @@ constexpr std::uint16_t kRecordVersion = 0x0303;
 constexpr std::size_t kExplicitNonceSize = 8;  // In TLS 1.2.
 // A KeyUpdate without its last byte, request_update.
 constexpr ByteArray<4> kKeyUpdatePrefix = {24, 0, 0, 1};
-// RFC 8446 section 5.5 allows 2^24.5 full records.
-constexpr std::uint64_t kMaxRecordsPerKey = std::uint64_t{1} << 22;
+// RFC 8446 section 5.5 and RFC 9325 section 4.4 allow 2^24.5 full records.
+constexpr std::uint64_t kMaxRecordsPerKey = std::uint64_t{1} << 24;
 
 // HKDF-Expand of at most one block is one HMAC (RFC 5869 section 2.3).
 void expand_tls_label(const SecretKey& secret, std::string_view label, MutableByteView output) {
@@ -59,10 +59,13 @@ Result<TlsRecords::Record> TlsRecords::read_record(ByteView input, PlaintextBuff
   const std::uint16_t record_version = reader.read_u16();
   const std::size_t body_size = reader.read_u16();
   const std::size_t overhead = kAeadTagSize + (is_tls13 ? 1 : kExplicitNonceSize);
-  if (record_version != kRecordVersion || body_size < overhead ||
-      body_size > kMaxTlsPlaintextSize + overhead ||
-      (is_tls13 && content_type != kApplicationDataType)) {
-    return Error{"malformed TLS record header"};
+  if (is_tls13 ? content_type != kApplicationDataType : record_version != kRecordVersion) {
+    return reject_record(Alert::kUnexpectedMessage, {"malformed TLS record header"});
+  }
+  if (body_size < overhead || body_size > kMaxTlsPlaintextSize + overhead) {
+    return reject_record(body_size < overhead ? Alert::kBadRecordMac : Alert::kRecordOverflow,
+                         make_error("TLS record has {} bytes, expected {} to {}", body_size,
+                                    overhead, kMaxTlsPlaintextSize + overhead));
   }
   if (reader.peek_remaining().size() < body_size) return Record{};
 
@@ -74,7 +77,7 @@ Result<TlsRecords::Record> TlsRecords::read_record(ByteView input, PlaintextBuff
   const auto tls12_data = make_tls12_associated_data(sequence_number, content_type, content.size());
   if (!open_aead(reading_.key, nonce, is_tls13 ? input.first(kTlsRecordHeaderSize) : tls12_data,
                  sealed, content)) {
-    return Error{"TLS record is not authentic"};
+    return reject_record(Alert::kBadRecordMac, {"TLS record is not authentic"});
   }
   // In TLS 1.3, the real type is the last byte before the padding.
   if (is_tls13) content_type = 0;
@@ -87,19 +90,25 @@ Result<TlsRecords::Record> TlsRecords::read_record(ByteView input, PlaintextBuff
   if (content_type == kApplicationDataType) return Record{.size = size, .plaintext = content};
   if (content_type == kAlertType) return Record{.size = size, .is_close = true};
   if (content_type != kHandshakeType) {
-    return make_error("TLS content type is {}, expected application data", content_type);
+    return reject_record(
+        Alert::kUnexpectedMessage,
+        make_error("TLS content type is {}, expected application data", content_type));
   }
   if (const Result<> handled = handle_handshake_record(content); !handled) return handled.error();
   return Record{size};
 }
 
 Result<> TlsRecords::handle_handshake_record(ByteView content) {
-  if (version_ != TlsVersion::kTls13) return Error{"TLS renegotiation is not supported"};
+  if (version_ != TlsVersion::kTls13) {
+    return reject_record(Alert::kUnexpectedMessage, {"TLS renegotiation is not supported"});
+  }
   ByteReader reader(content);
   const bool is_key_update = reader.read_array<kKeyUpdatePrefix.size()>() == kKeyUpdatePrefix;
   const std::uint8_t request_update = reader.read_u8();
   if (!is_key_update || request_update > 1 || !reader.is_complete()) {
-    return Error{"unexpected TLS handshake message, expected KeyUpdate"};
+    return reject_record(
+        is_key_update && request_update > 1 ? Alert::kIllegalParameter : Alert::kUnexpectedMessage,
+        {"unexpected TLS handshake message, expected KeyUpdate"});
   }
   reading_.update_key();
   is_key_update_requested_ |= request_update == 1;
@@ -119,8 +128,18 @@ void TlsRecords::write_plaintext(ByteView plaintext, const ByteSink& sink) {
   }
 }
 
-void TlsRecords::write_close_notify(const ByteSink& sink) {
-  write_record(kAlertType, ByteArray<2>{1, 0}, sink);
+void TlsRecords::write_closing_alert(const ByteSink& sink) {
+  const std::uint8_t level = closing_alert_ == Alert::kCloseNotify ? 1 : 2;  // Warning or fatal.
+  write_record(kAlertType, ByteArray<2>{level, static_cast<std::uint8_t>(closing_alert_)}, sink);
+}
+
+bool TlsRecords::is_key_exhausted() const {
+  return version_ == TlsVersion::kTls12 && writing_.sequence_number >= kMaxRecordsPerKey;
+}
+
+Error TlsRecords::reject_record(Alert alert, Error error) {
+  closing_alert_ = alert;
+  return error;
 }
 
 void TlsRecords::write_record(std::uint8_t content_type, ByteView content, const ByteSink& sink) {

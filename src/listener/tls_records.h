@@ -52,9 +52,22 @@ class TlsRecords {
   // Decrypts the first record of `input` into `buffer`. An error ends the input.
   Result<Record> read_record(ByteView input, PlaintextBuffer& buffer);
   void write_plaintext(ByteView plaintext, const ByteSink& sink);
-  void write_close_notify(const ByteSink& sink);
+  // Writes close_notify, or the fatal alert for an error of read_record().
+  void write_closing_alert(const ByteSink& sink);
+  // Whether the connection must end soon, because TLS 1.2 cannot replace its key.
+  [[nodiscard]] bool is_key_exhausted() const;
 
  private:
+  // RFC 8446 section 6.
+  enum class Alert : std::uint8_t {
+    kCloseNotify = 0,
+    kUnexpectedMessage = 10,
+    kBadRecordMac = 20,
+    kRecordOverflow = 22,
+    kIllegalParameter = 47,
+  };
+
+  Error reject_record(Alert alert, Error error);
   Result<> handle_handshake_record(ByteView content);
   void write_record(std::uint8_t content_type, ByteView content, const ByteSink& sink);
 
@@ -62,6 +75,7 @@ class TlsRecords {
   TrafficState writing_;
   std::uint16_t max_fragment_size_;
   TlsVersion version_;
+  Alert closing_alert_ = Alert::kCloseNotify;
   bool is_key_update_requested_ = false;
 };
 

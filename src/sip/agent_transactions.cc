@@ -79,6 +79,10 @@ bool AgentTransactions::receive_message(MonotonicTime now, const Message& messag
   return true;
 }
 
+bool AgentTransactions::has_matching_invite(const Message& request) {
+  return table_.find_record(make_agent_key(request, Side::kPeer, "INVITE")) != nullptr;
+}
+
 void AgentTransactions::handle_connection_close(MonotonicTime now) {
   for (const TransactionKey& key : pushed_invite_keys_) timers_.request_retransmission(now, key);
 }

@@ -45,6 +45,8 @@ class AgentTransactions final : private FlowOutput {
   void complete_send(MonotonicTime now, std::uint64_t message_number, SendOutcome outcome);
   // Returns whether to forward a well-formed message from the flow to a phone on `phone_transport`.
   bool receive_message(MonotonicTime now, const Message& message, Transport phone_transport);
+  // Whether the phone's CANCEL or ACK has the branch of one of its recent INVITEs.
+  [[nodiscard]] bool has_matching_invite(const Message& request);
   // A TCP connection with the phone has ended, perhaps with unread messages.
   void handle_connection_close(MonotonicTime now);
 

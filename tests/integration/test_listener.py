@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import socket
 import ssl
 import struct
@@ -231,6 +232,92 @@ def test_users_that_share_a_ticket_have_separate_endpoints(cluster, core, make_c
         send_downlink(first, core, first_binding)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a SIP message moves an endpoint")
+def test_first_connection_is_reachable_after_the_second_has_closed(cluster, core, make_client):
+    client = make_client().connect(cluster.listeners[0])
+    binding = register_client(client, core)
+    with ListenerClient(client.context, client.user).connect(cluster.listeners[1]) as second:
+        register_client(second, core)
+        send_downlink(second, core, binding)
+        second.socket.unwrap()
+    client.exchange_keepalive()
+    core.send_message(binding.make_request(core))
+    client.receive_message(timeout_s=1)
+
+
+@pytest.mark.parametrize("has_certificate", [False, True])
+def test_cancel_and_ack_keep_their_endpoint_after_a_register(
+    cluster, core, make_client, has_certificate
+):
+    client = make_client(has_certificate=has_certificate).connect(cluster.listeners[1])
+    instances = [f';+sip.instance="<urn:uuid:{index}>"' for index in range(2)]
+    for client.contact_parameters in instances:
+        register_client(client, core)
+    invite = client.make_request("INVITE", "sip:b@x")
+    client.send_message(invite)
+    received = core.receive_message(like=invite)
+    core.send_message(received.make_response(180), core.last_source)
+    client.contact_parameters = instances[0]
+    register_client(client, core)
+
+    cancel, _ = send_uplink(client, core, invite.replace_text("INVITE", "CANCEL"))
+    assert cancel.get_values("Via") == received.get_values("Via")
+    core.send_message(received.make_response(487), core.last_source)
+    to_value = client.receive_final_message(invite).get_value("To")
+    ack = invite.replace_text("INVITE", "ACK").replace_text("To: <sip:b@x>", f"To: {to_value}")
+    client.send_message(ack)
+    assert core.receive_final_message(ack).get_values("Via") == received.get_values("Via")
+
+
+@pytest.mark.parametrize("has_certificate", [False, True])
+def test_connection_registers_32_instances(cluster, core, make_client, has_certificate):
+    client = make_client(has_certificate=has_certificate).connect(cluster.listeners[1])
+    for index in range(32):
+        client.contact_parameters = f';+sip.instance="<urn:uuid:{index}>"'
+        register_client(client, core)
+    client.contact_parameters = ';+sip.instance="<urn:uuid:32>"'
+    assert client.request_response(client.make_request("REGISTER", client.uri)).status_code == 403
+
+
+def test_request_between_the_last_handshake_message_and_fin_arrives(cluster, core, make_client):
+    client = make_client()
+    for _ in range(10):
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        session = client.context.wrap_bio(incoming, outgoing, server_hostname="edge.sigedge.test")
+        request = client.make_request("MESSAGE", "sip:b@x")
+        with socket.create_connection(cluster.listeners[0].address, 30) as connection:
+            while True:
+                try:
+                    session.write(request.data)
+                    break
+                except ssl.SSLWantReadError:
+                    connection.sendall(outgoing.read())
+                    data = connection.recv(65536)
+                    assert data
+                    incoming.write(data)
+            connection.sendall(outgoing.read(), socket.MSG_MORE)
+            connection.shutdown(socket.SHUT_WR)
+            received = core.receive_message(like=request, timeout_s=10)
+            core.send_message(received.make_response(), core.last_source)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize(("body_size", "alert"), [(64, "BAD_RECORD_MAC"), (17_000, "OVERFLOW")])
+def test_invalid_record_gets_a_fatal_alert(cluster, make_client, version, body_size, alert):
+    client = make_client(version=version).connect(cluster.listeners[0])
+    client.exchange_keepalive()
+    os.write(client.socket.fileno(), struct.pack("!BHH", 23, 0x0303, body_size) + bytes(64))
+    with pytest.raises(ssl.SSLError, match=f"ALERT_.*{alert}"):
+        client.receive_message()
+
+
+def test_client_without_aes_128_gcm_gets_a_handshake_failure(cluster, make_client):
+    client = make_client(version=ssl.TLSVersion.TLSv1_2)
+    client.context.set_ciphers("ECDHE+AES256:ECDHE+CHACHA20")
+    with pytest.raises(ssl.SSLError, match="ALERT_HANDSHAKE_FAILURE"):
+        client.connect(cluster.listeners[0])
+
+
 def test_request_for_a_closed_connection_gets_430(cluster, core, make_client):
     client = make_client().connect(cluster.listeners[0])
     binding = register_client(client, core)
@@ -256,6 +343,17 @@ def test_revocation_closes_connections_and_invalidates_tickets(cluster, core, ma
     registered.connect(cluster.listeners[2])
     request = registered.make_request("REGISTER", registered.uri)
     assert registered.request_response(request).status_code == 403
+
+
+def test_password_client_answers_a_request_that_was_for_a_revoked_user(cluster, core, make_client):
+    cluster.run_admin_command("flow", "revoke", f"sip:former@{DOMAIN}")
+    client = make_client(has_certificate=False).connect(cluster.listeners[1])
+    binding = register_client(client, core)
+    request = binding.make_request(core)
+    request = request.replace_text(f"To: <{binding.contact_uri}>", f"To: <sip:former@{DOMAIN}>")
+    core.send_message(request)
+    client.send_message(client.receive_final_message(request).make_response())
+    assert core.receive_final_message(request).status_code == 200
 
 
 def test_anonymous_call_shows_nothing_of_the_listener_or_the_client(cluster, core, make_client):

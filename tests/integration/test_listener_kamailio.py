@@ -8,7 +8,7 @@ from harness.listener_client import ListenerClient, make_tls_context, write_subs
 from harness.sip_dialog import ANONYMOUS_ADDRESS, run_scripted_phone
 
 OVERRIDES = {"listener.client_authentication": "core"}
-USERS = ["alice", "bob", "carol", "dave", "erin", "frank"]
+USERS = ["alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi", "ivan"]
 
 
 @pytest.fixture(scope="module")
@@ -23,6 +23,14 @@ def connect_client(cluster, user, password=None, listener_index=0):
     password = password or f"{user}-password"
     client = ListenerClient(make_tls_context(cluster), user, password=password)
     return client.connect(cluster.listeners[listener_index])
+
+
+def send_with_credentials(client, request):
+    """Return `request` as it was sent after the core's challenge."""
+    client.send_message(request)
+    request = client.add_credentials(request, client.receive_final_message(request))
+    client.send_message(request)
+    return request
 
 
 def request_status(client, method):
@@ -77,16 +85,54 @@ def test_anonymous_call_hides_the_user(cluster, ports):
         client.register_contact()
         invite = client.make_request("INVITE", peer.uri)
         invite = invite.replace_text(f"From: <{client.uri}>", f"From: {ANONYMOUS_ADDRESS}")
-        client.send_message(invite)
-        client.send_message(client.add_credentials(invite, client.receive_final_message(invite)))
+        credentials = send_with_credentials(client, invite).get_value("Proxy-Authorization")
         received = peer.receive_message()
         peer.send_message(received.make_response(200, [peer.contact]))
         answer = client.receive_final_message(invite)
-        for method in ("ACK", "BYE"):
-            client.send_message(client.make_dialog_request(method, answer))
+        # An ACK repeats the INVITE's credentials (RFC 3261 section 13.2.2.4).
+        for method, name in (("ACK", "Proxy-Authorization"), ("BYE", "Authorization")):
+            request = client.make_dialog_request(method, answer)
+            client.send_message(request.replace_text("CSeq:", f"{name}: {credentials}\r\nCSeq:"))
             while not peer.receive_message().start_line.startswith(method):
                 pass
         assert not any(b"dave" in message.data for message in peer.received_messages)
+
+
+def test_initial_request_passes_no_other_credentials(cluster, ports):
+    with connect_client(cluster, "ivan") as client, run_scripted_phone(cluster, ports) as peer:
+        client.register_contact()
+        cached = ('Authorization: Digest username="ivan", realm="other.test", nonce="1", '
+                  f'uri="sip:other.test", response="{"0" * 32}"')
+        send_with_credentials(client, client.make_request("MESSAGE", peer.uri, [cached]))
+        assert b"Digest" not in peer.receive_message().data
+
+
+@pytest.fixture(scope="module")
+def revoked_user(cluster):
+    cluster.run_admin_command("flow", "revoke", f"sip:grace@{DOMAIN}")
+    return "grace"
+
+
+@pytest.mark.parametrize("template", ["{}:x@{}", "{}:@{}", "{};x@{};user=phone"])
+def test_revoked_user_cannot_register_with_another_spelling(cluster, revoked_user, template):
+    with connect_client(cluster, revoked_user) as client:
+        request = client.make_request("REGISTER", client.uri).replace_text(
+            f"To: <{client.uri}>", f"To: <sip:{template.format(revoked_user, DOMAIN)}>"
+        )
+        assert client.request_response(request).status_code == 400
+
+
+@pytest.mark.parametrize("is_anonymous", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the core knows whose password it has checked"
+))])
+def test_revoked_user_cannot_send_on_the_connection_of_another(cluster, revoked_user, is_anonymous):
+    with connect_client(cluster, "heidi") as client:
+        client.register_contact()
+        client.user, client.password = revoked_user, f"{revoked_user}-password"
+        sender = ANONYMOUS_ADDRESS if is_anonymous else f"<sip:{revoked_user}@{DOMAIN}>"
+        request = client.make_request("MESSAGE", f"sip:nobody@{DOMAIN}")
+        request = request.replace_text(f"From: <{client.uri}>", f"From: {sender}")
+        assert client.request_response(request).status_code == 403
 
 
 @pytest.mark.parametrize("has_certificate", [False, True])

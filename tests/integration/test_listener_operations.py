@@ -58,6 +58,16 @@ def test_listeners_are_no_proxies_and_can_be_added(cluster):
     wait_until(lambda: not cluster.nodes["listener:2"].is_ready(), "its trunks are closed")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a listener without trunks closes none")
+def test_excluded_listener_closes_its_connections(cluster):
+    listener = cluster.listeners[0]
+    with make_client(cluster).connect(listener) as client:
+        client.exchange_keepalive()
+        cluster.run_admin_command("exclude", listener.name)
+        wait_until(lambda: not listener.is_ready(), "its trunks are closed")
+        client.wait_for_close(timeout_s=2)
+
+
 def test_drain_closes_connections_gradually_and_waits_for_a_transaction(cluster):
     listener, first = cluster.listeners[0], make_client(cluster)
     with contextlib.ExitStack() as resources:
@@ -179,11 +189,13 @@ def test_request_survives_the_crash_of_its_gateway(start_cluster):
     ('proxy_protocol_ips = ["10.0.0.0/33"]', "10.0.0.0/24"),
     ('advertised_address = "sip://host"', "HOST or HOST:PORT"),
     ('unknown_key = 1', "unknown_key"),
+    ('allowed_origins = []', "at least one origin"),
 ])
 def test_check_names_an_invalid_setting(tmp_path, line, message):
     run_sigedge("cluster", "plan", "--dir", tmp_path, "--hosts", "a=192.0.2.1", "--listeners", 1,
                 "--core", "192.0.2.9:5060")
     path = tmp_path / "config/listener-0.toml"
     run_sigedge("listener", "--config", path, "--check")
-    path.write_text(f"{line}\n{path.read_text()}")
+    text = path.read_text()  # Its last table is [websocket].
+    path.write_text(f"{text}\n{line}\n" if "origins" in line else f"{line}\n{text}")
     assert message in run_sigedge("listener", "--config", path, "--check", expected_status=1).stderr
