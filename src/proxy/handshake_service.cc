@@ -28,6 +28,8 @@ constexpr Duration kHandshakeLingerTimeout = 1s;
 constexpr Duration kHandshakeSweepInterval = 100ms;
 constexpr Duration kDescriptorRetryDelay = 1s;
 
+}  // namespace
+
 // The part of a connection that belongs to a pool thread while a step is queued or running.
 struct TlsStep {
   net::TlsSessionOptions options;
@@ -62,6 +64,8 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   std::optional<net::TcpStream> stream;
   std::shared_ptr<TlsStep> tls;
 };
+
+namespace {
 
 // Extends `buffer` to at most `max_size` bytes. Returns false if the connection has ended.
 bool receive_up_to(const net::FileDescriptor& socket, std::size_t max_size, Bytes& buffer) {

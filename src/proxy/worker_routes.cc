@@ -86,11 +86,11 @@ void Worker::send_notices() {
     } else {
       const RoutePlanner& planner = *get_route_planner();
       const RoutePlan plan = planner.plan_routes(flow->endpoint, {options_.route_count});
+      const RoutePlanFrame plan_frame{static_cast<std::uint8_t>(plan.route_count),
+                                      planner.has_traffic_classes()};
       send_frames(*flow, flow->path, flow->window.get_highest(),
                   {RoutesFrame{planner.make_route_list(plan, flow->path.address.ip.is_ipv4())},
-                   RoutePlanFrame{static_cast<std::uint8_t>(plan.route_count),
-                                  planner.has_traffic_classes()},
-                   UnavailableFrame{}, trunks_.make_offer(flow->endpoint)});
+                   plan_frame, UnavailableFrame{}, trunks_.make_offer(flow->endpoint)});
     }
   }
 }
