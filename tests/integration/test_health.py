@@ -90,9 +90,11 @@ def test_nodes_refill_an_emptied_state_directory(start_cluster):
     paths += directory.glob("*-0/revocations/*")
     assert any(path.parent == directory / "proxy-0/revocations" for path in paths)
     wait_until(lambda: all(path.exists() for path in paths), "the files are saved")
+    batches = {path: path.read_bytes() for path in paths if path.parent.name == "revocations"}
     for path in reversed(paths):
         path.unlink()
     wait_until(lambda: all(path.exists() for path in paths), "the files are restored")
+    assert {path: path.read_bytes() for path in batches} == batches
     cluster.nodes["control:0"].kill()
     cluster.proxies[0].restart()
 

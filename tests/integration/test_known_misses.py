@@ -14,9 +14,11 @@ REASONS_BY_SCENARIO = {
     "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
     "routes/reconnect-burst": "phones without a verdict keep the links full for 25 s",
     "faults/gateway-and-two-proxies": "retransmissions prefer dead routes to one in a minority",
+    "faults/three-crashes-in-one-interval": "an idle phone replaces a route only at its keepalive",
     "faults/restart-without-etcd": "phones that reopen routes for messages exceed P8's rate",
     "overload/congested-links": "a few phones exceed P8",
     "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
+    "congestion/network-outage-two-routes": "the link can need over 15 s",
     "congestion/network-surge-10x-messages": "the link can need over 15 s",
     "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
@@ -40,10 +42,13 @@ REASONS_BY_SCENARIO = {
     "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",
     "takeover/overloaded-takeover": "repair takes over 100 s, and phones exceed P8",
 }
-# In these scenarios, a violation without this prefix is not the expected failure.
+# In these scenarios, a violation without such a prefix is not the expected failure.
 VIOLATION_PREFIXES_BY_SCENARIO = {
     "routes/two-proxies-together": "expect.max_added_delay_p999_ms",
     "routes/two-proxies-1500-ms": "expect.max_added_delay_p999_ms",
+    "faults/gateway-and-two-proxies": ("P2: a message", "P8: the phones that kept", "expect."),
+    "faults/three-crashes-in-one-interval": "expect.max_undelivered",
+    "faults/restart-without-etcd": "P8: the phones that kept",
     "calls/core-kill": "a call's added delay until ringing",
     "gateways/gateway-crashes": "expect.max_added_delay_ms",
     "overload/misbehaving-phones": "expect.max_p99_ms",
@@ -65,6 +70,7 @@ def expect_miss(reason, is_strict=False):
     [
         "faults/short-nat-timeout",
         "faults/crashes-in-radio-gaps",
+        "faults/flapping-proxy",
         "routes/limited-links",
         "radio-gaps/gaps-gateway-drain",
         "congestion/network-outage-10x-messages",

@@ -13,6 +13,7 @@ from cryptography import x509
 from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
+from test_stolen_node import DERIVED_SERIAL_COUNT
 
 ADMINISTRATOR_COUNT = 3
 
@@ -129,6 +130,7 @@ def test_certificate_list_has_the_exclusions_of_another_copy_of_the_plan(cluster
         for path in cluster.credential_directory.glob("*.crt")
         if x509.load_pem_x509_certificate(path.read_bytes()).serial_number in listed_serials
     } == {"proxy-1", "proxy-2"}
+    assert len(listed_serials) == 2 * DERIVED_SERIAL_COUNT
 
 
 def test_starting_proxy_does_not_rely_on_an_etcd_that_missed_a_revocation(start_cluster, ports):
@@ -232,7 +234,9 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
         store.wait_until_ready(timeout_s=120)
     for store in stores[:2]:
         store.restart()  # Its new state file must not count as complete.
-    assert_waits_for_revocations(proxy, config_path)
+    # One case is long enough to show that no timeout ends the wait.
+    is_long_case = empty_store_count == 2 and not restores_plan
+    assert_waits_for_revocations(proxy, config_path, duration_s=60 if is_long_case else 3)
     assert all(store.is_ready() for store in stores[:2])
     if restores_plan:
         run_sigedge("cluster", "init", "--dir", tmp_path)

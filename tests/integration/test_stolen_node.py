@@ -17,6 +17,7 @@ from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 
+DERIVED_SERIAL_COUNT = 128  # Of each node, as in docs/credentials.md.
 REVOCATION_PREFIX = "/sigedge/shared/revocation/"
 MAP_KEY = "/sigedge/shared/partition-map"
 REVOKED_FOR_EVER = json.dumps({"version": 2**61, "revoked_until_us": 2**63 - 1})
@@ -262,6 +263,7 @@ def test_revocation_list_has_the_certificates_that_were_replaced(start_cluster, 
     revocation_list = x509.load_der_x509_crl((credentials / "node-ca.crl").read_bytes())
     listed_serials = {entry.serial_number for entry in revocation_list}
     assert len(serials) >= 3 and serials <= listed_serials
+    assert len(listed_serials) == DERIVED_SERIAL_COUNT + 1  # And the random one.
     for other_path in credentials.glob("*.crt"):
         assert (read_serial(other_path) in listed_serials) == (other_path == path)
 

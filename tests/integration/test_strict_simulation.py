@@ -1,9 +1,14 @@
 """The simulator without each of its allowances. Which seeds fail changes with the code."""
 
+import re
+
 import pytest
 
 from harness.processes import BINARY_DIRECTORY, run_command
 from test_known_misses import MissedBoundError, expect_miss
+
+# No known issue excuses a violation of these.
+SAFETY_VIOLATION = re.compile(r"violates (P[13457]|I1|I7|I11|I12|protocol|revocation):")
 
 
 def run_simulator(seed_count, *flags):
@@ -12,6 +17,7 @@ def run_simulator(seed_count, *flags):
         expected_status=None, timeout_s=3600,
     )
     assert f" of {seed_count} seeds failed" in result.stdout, result.stderr
+    assert not SAFETY_VIOLATION.search(result.stdout), result.stdout
     if result.returncode != 0:
         raise MissedBoundError([line for line in result.stdout.splitlines() if "violates" in line])
 

@@ -15,7 +15,10 @@ std::size_t count_after(const std::vector<Duration>& times, Duration start) {
 
 }  // namespace
 
-void BudgetChecker::ignore_past_changes() { initial_change_count_ = count_node_changes(); }
+void BudgetChecker::ignore_past_changes() {
+  for (const Host& proxy : world_.get_hosts(Role::kProxy))
+    initial_change_counts_[&proxy] = proxy.get_change_count();
+}
 
 void BudgetChecker::record_change(const Host& phone, Change change) {
   Times& allowances = phones_[phone.index].allowances;
@@ -125,19 +128,11 @@ void BudgetChecker::check_unprompted(const Host& proxy, const Datagram& datagram
   // It answers a fragment that has waited in a queue.
   if (find_frame<RefusalFrame>(datagram.frames) != nullptr) return;
   world_.count_event("unprompted datagram");
-  const std::size_t change_count = count_node_changes() - initial_change_count_;
+  const std::size_t change_count = proxy.get_change_count() - initial_change_counts_[&proxy];
   const std::size_t count = ++routes_[{&proxy, datagram.header.flow_id}].unprompted_count;
   if (count <= kUnpromptedDatagramsPerChange * change_count) return;
-  throw Violation("P8", "{} sent {} unprompted datagrams to {} after {} changes", proxy.name, count,
-                  datagram.phone->name, change_count);
-}
-
-std::size_t BudgetChecker::count_node_changes() const {
-  std::size_t count = 0;
-  for (const Role role : {Role::kProxy, Role::kGateway}) {
-    for (const Host& node : world_.get_hosts(role)) count += node.get_change_count();
-  }
-  return count;
+  throw Violation("P8", "{} sent {} unprompted datagrams to {} after {} changes of its own",
+                  proxy.name, count, datagram.phone->name, change_count);
 }
 
 }  // namespace sigedge::simulator

@@ -72,13 +72,10 @@ class BudgetChecker {
     std::size_t unprompted_count = 0;
   };
 
-  // Of all proxies and gateways.
-  [[nodiscard]] std::size_t count_node_changes() const;
-
   World& world_;
   std::map<std::size_t, PhoneHistory> phones_;  // By index.
   absl::flat_hash_map<std::pair<const Host*, FlowId>, RouteHistory> routes_;
-  std::size_t initial_change_count_ = 0;
+  absl::flat_hash_map<const Host*, std::size_t> initial_change_counts_;  // By proxy.
   std::size_t uplink_count_ = 0;
 };
 

@@ -98,12 +98,17 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
 }
 
 // A returned frame may be relayed once more.
-void DatagramChecker::record_gateway_output(ByteView message) {
+void DatagramChecker::check_gateway_output(const Host& gateway, ByteView message) {
   const TrunkMessage decoded = decode_trunk_message(message).value();
-  if (const auto* returned = std::get_if<ReturnedFrame>(&decoded)) {
-    const RelayedFrame& relayed = returned->relayed;
-    ++unrelayed_frame_counts_[{std::string(relayed.identity), copy_bytes(relayed.frame)}];
+  const auto* returned = std::get_if<ReturnedFrame>(&decoded);
+  if (returned == nullptr) return;
+  const FrameKey key{returned->relayed.identity, copy_bytes(returned->relayed.frame)};
+  if (--returnable_frame_counts_[key] < 0) {
+    throw Violation("P4", "{} returned a frame of {} more often than proxies allowed it",
+                    gateway.name, key.first);
   }
+  ++unrelayed_frame_counts_[key];
+  world_.count_event("returned frame");
 }
 
 void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
@@ -111,7 +116,9 @@ void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
   if (!decoded) throw Violation("protocol", "{} sent a malformed trunk message", proxy.name);
   const auto* relayed = find_relayed_frame(*decoded);
   if (relayed == nullptr || std::holds_alternative<DetouredFrame>(*decoded)) return;
-  if (--unrelayed_frame_counts_[{std::string(relayed->identity), copy_bytes(relayed->frame)}] < 0) {
+  const FrameKey key{relayed->identity, copy_bytes(relayed->frame)};
+  if (relayed->return_request) ++returnable_frame_counts_[key];
+  if (--unrelayed_frame_counts_[key] < 0) {
     throw Violation("P4", "{} relayed a replayed or forged frame of {}", proxy.name,
                     relayed->identity);
   }

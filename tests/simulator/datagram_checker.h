@@ -21,11 +21,13 @@ class DatagramChecker {
 
   void record_proxy_input(const Packet& packet);
   void check_proxy_output(const Packet& packet);
-  void record_gateway_output(ByteView message);
+  void check_gateway_output(const Host& gateway, ByteView message);
   void check_trunk_output(const Host& proxy, ByteView message);
   void check_phone_acceptance(const Packet& packet);
 
  private:
+  using FrameKey = std::pair<std::string, Bytes>;  // The identity and the encoded frame.
+
   // The traffic of one flow between one proxy process and one address.
   struct PathHistory {
     MonotonicTime next_prompt_at;
@@ -54,9 +56,11 @@ class DatagramChecker {
   absl::flat_hash_map<FlowId, FlowHistory> flows_;
   absl::flat_hash_set<Bytes> derived_keys_;
   absl::flat_hash_map<Epoch, ProcessId> epoch_owners_;
-  // By identity and encoded frame: the distinct datagrams with it that reached any proxy, minus
-  // the trunk messages with it.
-  absl::flat_hash_map<std::pair<std::string, Bytes>, int> unrelayed_frame_counts_;
+  // The distinct datagrams with a frame that reached any proxy, plus its returns, minus the
+  // proxies' trunk messages with it.
+  absl::flat_hash_map<FrameKey, int> unrelayed_frame_counts_;
+  // The trunk messages with a frame and a return request, minus its returns.
+  absl::flat_hash_map<FrameKey, int> returnable_frame_counts_;
 };
 
 }  // namespace sigedge::simulator

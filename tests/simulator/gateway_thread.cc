@@ -53,8 +53,8 @@ void GatewayThread::limit_rate(std::size_t batch_size, Duration duration) {
 }
 
 bool GatewayThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
-  world_.datagram_checker.record_gateway_output(message);
   if (world_.inject_trunk_overflow(host_)) return false;
+  world_.datagram_checker.check_gateway_output(host_, message);
   trunks_[trunk_id]->send_message(message);
   return true;
 }

@@ -88,9 +88,8 @@ Duration compute_recovery_timeout(World& world, const Host& phone) {
   const AccessLink& link = world.access_network.get_link(phone);
   const bool is_udp_blocked =
       link.get_impairment(world.scheduler.get_time(), Direction::kUplink).loss_percent == 100;
-  const bool may_lack_routes =
-      std::ranges::count_if(world.get_hosts(Role::kProxy), &Host::is_retired) >=
-      std::min(parameters.route_count, 2);
+  const bool may_lack_routes = std::ranges::count_if(world.get_hosts(Role::kProxy),
+                                                     &Host::is_retired) >= parameters.route_count;
   if (!is_udp_blocked && !may_lack_routes && !world.store_checker.may_have_lost_records())
     return kRecoveryTimeout;
   return kRecoveryTimeout +

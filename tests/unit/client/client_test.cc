@@ -99,6 +99,14 @@ TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
   EXPECT_LE(run_until_reachable_through(0, 1), 2s);
 }
 
+TEST_F(ClientTest, NoticesAnAddressChangeWhileAProxyIsDead) {
+  connect_phone();
+  run_for(5min);
+  proxies[0].is_running = false;
+  ++mapping_number;
+  EXPECT_LT(run_until_reachable_through(1, 2), 30s + 5s);
+}
+
 TEST_F(ClientTest, LeavesTwoDrainingProxiesThatListEachOther) {
   connect_phone();
   run_for(1min);

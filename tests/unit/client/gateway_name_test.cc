@@ -90,7 +90,7 @@ TEST_F(GatewayNameTest, UsesTheMinorityIfTheOtherZonesAreDead) {
   connect_phone();
   for (const int index : {1, 2}) lose_proxy(proxies[index]);
   isolate_first_proxy();
-  EXPECT_LT(send_message(), 4s);
+  EXPECT_EQ(send_message(), kRtt);
   run_for(30s);
   EXPECT_EQ(send_message(100), kRtt);
   EXPECT_EQ(proxies[0].gateway_name.value().gateway_id, GatewayId{9});

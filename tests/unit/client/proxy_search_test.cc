@@ -55,6 +55,23 @@ TEST(ProxySearchTest, RepeatedRequestReachesTheOnlyRunningProxyOfTwelve) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_lost_count, 2), "max_lost_count");
 }
 
+// Expected to fail: a refused connection costs a token too.
+TEST(ProxySearchTest, MessageReachesTheOnlyRunningProxyOfTwelveAfterCrashes) {
+  int max_lost_count = 0;
+  for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
+    FakeCluster cluster;
+    connect_with_dead_addresses(cluster, survivor_index);
+    ASSERT_EQ(cluster.send_message(), FakeCluster::kRtt);
+    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+    int lost_count = 0;
+    while (lost_count < 40 && cluster.send_message() == kSendTimeout) ++lost_count;
+    max_lost_count = std::max(max_lost_count, lost_count);
+    EXPECT_EQ(cluster.handshake_count, 1);
+  }
+  EXPECT_LE(max_lost_count, 35);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_lost_count, 0), "max_lost_count");
+}
+
 TEST(ProxySearchTest, PhoneWithoutARecordHandshakesAfterItsRoundTripHasGrown) {
   for (const bool is_notified : {true, false}) {
     FakeCluster cluster;
@@ -65,6 +82,15 @@ TEST(ProxySearchTest, PhoneWithoutARecordHandshakesAfterItsRoundTripHasGrown) {
     cluster.run_for(is_notified ? 4min : 10min);
     EXPECT_EQ(cluster.handshake_count, 2) << "is_notified=" << is_notified;
   }
+}
+
+TEST(ProxySearchTest, MessageInAnOutageCostsAtMostOneConnectionAttempt) {
+  FakeCluster cluster;
+  connect_with_dead_addresses(cluster, 3);
+  cluster.has_ipv4 = cluster.refuses_connections = false;
+  const int initial_count = cluster.connection_count;
+  cluster.send_message();
+  EXPECT_LE(cluster.connection_count, initial_count + 1);
 }
 
 TEST(ProxySearchTest, BoundsTheConnectionsOfAPhoneThatAlwaysHasAMessage) {
@@ -145,7 +171,8 @@ TEST(ProxySearchTest, AdmissionChecksTryEachProxyOnceAfterDrains) {
       cluster.run_until([&] { return cluster.handshake_count == 2; }, 10min);
       EXPECT_EQ(cluster.handshake_count, 2) << "rotation=" << rotation;
       // The first handshake, the checks and the second handshake.
-      EXPECT_LE(cluster.connection_count, 5) << "rotation=" << rotation;
+      EXPECT_LE(cluster.connection_count, is_listed_proxy_running ? 4 : 5)
+          << "rotation=" << rotation;
     }
   }
 }
@@ -224,8 +251,9 @@ TEST(ProxySearchTest, OneLostKeepaliveAfterALongOutageContactsNoOtherProxy) {
     cluster.loss_percent = 100;
     run_until_next_datagram(cluster);
     cluster.loss_percent = 0;
-    cluster.run_for(2min);
+    cluster.run_for(30s + 5s);
     EXPECT_EQ(cluster.get_status().answering_route_count, 3) << "outage_s=" << outage / 1s;
+    cluster.run_for(90s);
     EXPECT_EQ(cluster.proxies[3].keepalive_count, 0);
   }
 }
