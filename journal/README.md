@@ -506,3 +506,39 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0950](0950-owner-update-passed-an-old-gateway.md) A gateway of 0.1.0 passed the owner update to the core
 - [0951](0951-unacknowledged-messages-blocked-a-python-client.md) Messages for a failed core node blocked a Python client
 - [0908](0908-final-checks-of-release-0.4.0.md) Final checks of release 0.4.0
+
+## Routes, control state, gateways and the listener
+
+- [1000](1000-three-routes.md) Three routes, one plan a round, one token bucket
+- [1001](1001-admission-and-shares.md) Admission and shares from a proxy's own measurements
+- [1002](1002-routes-on-machines.md) The new routes on separate machines
+- [1020](1020-one-ranking-of-peers.md) One ranking of peers
+- [1021](1021-leaving-a-slow-gateway.md) Leaving a slow gateway without duplicates
+- [1022](1022-clearing-the-ground.md) What went with the releases before 0.4.0
+- [1040](1040-one-admission-level.md) One admission level for a gateway's overload
+- [1041](1041-slow-core-nodes.md) Ranking core nodes by delay
+- [1042](1042-telling-the-core.md) Telling the core which gateway to prefer
+- [1043](1043-congestion-window.md) A congestion window for each peer
+- [1044](1044-pacing-registrations.md) Pacing a mass registration
+- [1060](1060-python-client-as-a-binding.md) The Python client became a binding of libsigedge
+- [1061](1061-asynchronous-signatures-and-mobile-targets.md) A signature that completes later, mobile targets, and the hybrid key exchange
+- [1062](1062-auditing-three-routes.md) Auditing three routes on the real programs
+- [1080](1080-machines-and-own-losses.md) Runs on several machines, and the generator's own losses
+- [1081](1081-routes-from-the-wire.md) Checking the new P2 and P8 from the wire
+- [1082](1082-retry-times-on-a-full-link.md) Retry times on a full link
+- [1100](1100-one-rule-for-cluster-time.md) One rule for cluster time
+- [1101](1101-two-partition-map-rows.md) A plan from before the first start, and two foreign disks
+- [1120](1120-revocation-batches.md) Revocations in signed batches
+- [1121](1121-when-revocations-are-current.md) When a node knows that its revocations are current
+- [1122](1122-crls-and-files.md) Many revocations at once
+- [1140](1140-etcd-that-cannot-serve.md) An etcd that answers but cannot serve
+- [1141](1141-refreshed-registrations.md) A lease alone no longer keeps a node registered
+- [1142](1142-addresses-that-change.md) Hosts that return on other addresses
+- [1143](1143-limits-of-hosts-and-dependencies.md) Limits that a large cluster reaches first
+- [1144](1144-what-backups-and-stopped-hosts-miss.md) Three things that a backup or a stopped host could not know
+- [1145](1145-exclusion-while-a-store-was-stopped.md) A store that was stopped during an exclusion
+- [1146](1146-four-registrar-limits.md) Four limits of registration that no rule removes
+- [1147](1147-ci-time.md) Where CI's time goes
+- [1160](1160-listener-design.md) Phones with no added software: the listener
+- [1161](1161-idle-connection-memory.md) Under 10 kB for an idle TLS connection
+- [1162](1162-listener-cost.md) Where a listener's time goes
