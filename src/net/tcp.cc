@@ -308,7 +308,8 @@ std::size_t TcpStream::read_peer_window_size() const {
 
 SegmentCounts TcpStream::read_segment_counts() const {
   const tcp_info info = read_tcp_info(state_->socket);
-  return {info.tcpi_segs_in, info.tcpi_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack};
+  return {info.tcpi_segs_in, info.tcpi_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack,
+          1us * (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
 }
 
 bool TcpStream::is_retransmitting() const {

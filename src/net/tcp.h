@@ -13,6 +13,7 @@ struct SegmentCounts {
   std::uint32_t received_count = 0;
   std::uint32_t sent_count = 0;
   std::uint32_t lost_count = 0;  // Retransmitted ones, and those that arrived after a gap.
+  Duration queue_delay{};        // By which the smoothed round trip now exceeds the shortest.
 };
 
 // Accepts connections. While the process has no free descriptor, they wait in the backlog.

@@ -10,6 +10,8 @@ namespace {
 // A link that loses packets at a lower rate is faulty, and fewer routes would not help it.
 constexpr double kMinSaturatedRate = 200;
 constexpr double kMinLossFraction = 0.01;
+// A link with a long queue loses nothing until phones' keepalives have long timed out.
+constexpr Duration kMaxTrunkDelay = 100ms;
 
 // The utilization to which admission fills the capacity.
 constexpr double kTargetUtilization = 0.95;
@@ -43,7 +45,9 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   const bool has_loss = sample.lost_segment_count >= 2 &&
                         static_cast<double>(sample.lost_segment_count) >=
                             kMinLossFraction * static_cast<double>(sample.segment_count);
-  const bool is_strained = (has_loss || sample.is_worker_overloaded) && rate >= kMinSaturatedRate;
+  const bool is_strained =
+      (has_loss || sample.trunk_delay > kMaxTrunkDelay || sample.is_worker_overloaded) &&
+      rate >= kMinSaturatedRate;
   const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
   // A pause of the process is one sample, and must not count for its whole length.
   const double step_s = std::min(elapsed_s, 2.0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "protocol/route_capacity.h"
@@ -15,12 +16,14 @@ struct LoadSample {
   std::uint64_t segment_count = 0;
   std::uint64_t lost_segment_count = 0;
   bool is_worker_overloaded = false;
+  // The least queueing delay of any trunk that has received a segment.
+  std::optional<Duration> trunk_delay;
 };
 
 // Derives a proxy's RouteCapacity. Its capacity is the packet rate at which its trunks lose
-// segments or a worker falls behind, and is unknown before that. Admission fills the capacity that
-// open routes leave, and the share changes only if they alone need too much or little of it
-// (journal/1001-admission-and-shares.md). It performs no I/O and reads no clock.
+// or delay segments, or a worker falls behind, and is unknown before that. Admission fills the
+// capacity that open routes leave, and the share changes only if they alone need too much or little
+// of it (journal/1001-admission-and-shares.md). It performs no I/O and reads no clock.
 class CapacityController {
  public:
   static constexpr Duration kSampleInterval = 1s;

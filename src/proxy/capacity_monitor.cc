@@ -36,6 +36,8 @@ void CapacityMonitor::add_worker_sample(MonotonicTime now, const LoadSample& sam
   sum_.opening_packet_count += sample.opening_packet_count;
   sum_.segment_count += sample.segment_count;
   sum_.lost_segment_count += sample.lost_segment_count;
+  if (sample.trunk_delay)
+    sum_.trunk_delay = std::min(sum_.trunk_delay.value_or(Duration::max()), *sample.trunk_delay);
   sum_.is_worker_overloaded |= sample.is_worker_overloaded;
   if (++sample_count_ < worker_count_ ||
       now - summed_since_ < CapacityController::kSampleInterval / 2) {

@@ -48,6 +48,7 @@ LoadSample TrunkConnector::sample_segments() {
     const std::uint32_t received_count = counts.received_count - previous.received_count;
     if (received_count == 0 || counts.received_count == 0) continue;
     sample.packet_count += received_count;
+    sample.trunk_delay = std::min(sample.trunk_delay.value_or(Duration::max()), counts.queue_delay);
     sample.segment_count += received_count + (counts.sent_count - previous.sent_count);
     lost_counts[gateway.second] += counts.lost_count - previous.lost_count;
   }

@@ -223,6 +223,7 @@ Result<> FaultInjector::apply_timed_event(const Event& event) {
 Result<> FaultInjector::set_event_active(std::size_t filter_id, const Event& event,
                                          bool is_active) {
   if (event.action == Action::kOverload) return {};
+  if (event.queue_delay != 0s) return network_->set_queues(event, is_active);
   if (event.action != Action::kLimitCpu) {
     return is_active ? network_->add_filter(filter_id, event)
                      : VirtualNetwork::remove_filter(filter_id);

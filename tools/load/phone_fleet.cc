@@ -112,8 +112,12 @@ void PhoneFleet::prefetch_clients(const PhoneIndexBatch& phone_indexes) const {
     state_.routes.prefetch_phone(index);
     state_.control_rates.prefetch_phone(index);
   }
-  for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_flow();
-  for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_routes();
+  // In a shard that is late, traffic can select a phone that has yet to start.
+  for (const auto prefetch : {&client::Client::prefetch_flow, &client::Client::prefetch_routes}) {
+    for (const std::uint32_t index : phone_indexes) {
+      if (const auto& client = phones_[index].client) std::invoke(prefetch, *client);
+    }
+  }
 }
 
 template <typename Item, typename Function>

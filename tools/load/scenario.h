@@ -72,6 +72,7 @@ struct Event {
   Direction direction = Direction::kUplink;
   UnreachableState unreachable_state = UnreachableState::kOffline;
   double rate_per_s = 0;
+  Duration queue_delay{};  // For which a limited link holds its excess before it drops any.
   double factor = 1;
   double core_fraction = 0;
   DurationRange gap_duration{};

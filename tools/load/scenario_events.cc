@@ -141,6 +141,7 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
         event.core_fraction = table["cpu_percent"].read_number(1, 90) / 100;
       } else {
         event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+        event.queue_delay = 1ms * table["queue_ms"].read_integer<int>(0, 60'000, 0);
       }
       [[fallthrough]];
     case Action::kOverload:

@@ -152,6 +152,35 @@ Result<> VirtualNetwork::remove_filter(std::size_t filter_id) {
   return run_with_input("nft -f -", fmt::format("delete table ip filter{}\n", filter_id));
 }
 
+Result<> VirtualNetwork::set_queues(const Event& event, bool is_active) const {
+  // The shaper counts bytes, so it charges every packet this size, which none exceeds.
+  constexpr std::uint64_t kPacketSize = 65'535;
+  const auto packet_rate = static_cast<std::uint64_t>(event.rate_per_s);
+  const auto make_commands = [&](const std::string& interface) {
+    if (!is_active) return fmt::format("qdisc replace dev {} root pfifo\n", interface);
+    return fmt::format(
+        "qdisc replace dev {0} root handle 1: tbf rate {1}bps mpu {2} burst {3} limit 1\n"
+        "qdisc replace dev {0} parent 1:1 pfifo limit {4}\n",
+        interface, packet_rate * kPacketSize, kPacketSize, (packet_rate / 100 + 2) * kPacketSize,
+        packet_rate * (event.queue_delay / 1ms) / 1000 + 1);
+  };
+  std::vector<const NodeNamespace*> targets;
+  targets.reserve(event.nodes.size() + event.core_indexes.size());
+  for (const NodeId& node : event.nodes) targets.push_back(&namespaces_.at(node));
+  for (const std::size_t index : event.core_indexes) targets.push_back(&core_namespaces_[index]);
+  for (const NodeNamespace* target : targets) {
+    Result<> result =
+        run_with_input("tc -batch -", make_commands(fmt::format("veth{}", target->link_index)));
+    if (result) {
+      result = run_with_input(
+          fmt::format("{} tc -batch -", fmt::join(target->get_command_prefix(), " ")),
+          make_commands(std::string(kNodeInterfaceName)));
+    }
+    if (!result) return result;
+  }
+  return {};
+}
+
 std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
   std::string rules;
   // A core node has no `role`.
@@ -207,7 +236,7 @@ Result<> VirtualNetwork::add_namespace(const IpAddress& ip, NodeNamespace& node_
   Result<net::FileDescriptor> descriptor =
       std::async(std::launch::async, create_thread_namespace).get();
   if (!descriptor) return descriptor.error();
-  node_namespace = {ip, *std::move(descriptor)};
+  node_namespace = {ip, *std::move(descriptor), link_count_};
 
   const Result<> result = run_with_input(
       "ip -batch -", fmt::format("link add veth{0} type veth peer name {4} netns {1}\n"

@@ -29,11 +29,14 @@ class VirtualNetwork {
   // IDs may overlap.
   [[nodiscard]] Result<> add_filter(std::size_t filter_id, const Event& event) const;
   static Result<> remove_filter(std::size_t filter_id);
+  // Queues the packets of a limit_packet_rate `event`. A link has the queue of its latest event.
+  [[nodiscard]] Result<> set_queues(const Event& event, bool is_active) const;
 
  private:
   struct NodeNamespace {
     IpAddress ip;
     net::FileDescriptor descriptor;
+    std::size_t link_index = 0;
 
     [[nodiscard]] std::string get_path() const;
     [[nodiscard]] std::vector<std::string> get_command_prefix() const;

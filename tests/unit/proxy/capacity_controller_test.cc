@@ -185,6 +185,16 @@ TEST(CapacityControllerTest, IgnoresOneSecondOfLossAndTheLossOfAnIdleProxy) {
   EXPECT_EQ(controller.get_capacity(), RouteCapacity{});
 }
 
+TEST(CapacityControllerTest, TakesALongQueueWithoutLossForSaturation) {
+  for (const Duration delay : {50ms, 200ms}) {
+    CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+    for (int second = 0; second < 2; ++second)
+      controller.add_sample(1s,
+                            {.packet_count = 10'000, .segment_count = 100, .trunk_delay = delay});
+    EXPECT_EQ(controller.get_max_packet_rate(), delay > 100ms ? 10'000 : 0);
+  }
+}
+
 TEST(CapacityControllerTest, HandshakeStormClosesThirdRoutesThenHandshakesAndKeepsTheShare) {
   CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
   const LoadSample storm{10'000, 4000, 100, 20};
