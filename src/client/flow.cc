@@ -28,7 +28,6 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       renewal_key_(grant.renewal_key),
       expires_at_(grant.expires_at),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
-      offset_sampled_at_(now),
       // Random, so that all phones do not contact the same address at once.
       discovery_address_index_(random.generate_u64()),
       paths_(grant.keepalive, ip_version, options, routes_, budget) {

@@ -99,9 +99,9 @@ class Flow final : private PathOutput {
   DatagramSealer sealer_{Direction::kUplink, 1};
 
   Duration cluster_time_offset_;
-  MonotonicTime offset_sampled_at_;
-  Duration max_rejected_offset_ = Duration::min();  // Since `offset_sampled_at_`.
-  bool has_resynced_ = false;                       // Since `offset_sampled_at_`.
+  MonotonicTime behind_since_ = kNoDeadline;        // Of the first rejected sample.
+  Duration max_rejected_offset_ = Duration::min();  // Since the latest accepted sample.
+  bool has_resynced_ = false;                       // Since the latest accepted sample.
 
   bool is_retired_ = false;
   std::optional<Nat64Prefix> inferred_nat64_prefix_;

@@ -27,20 +27,21 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
   Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
   route.is_clock_behind = offset < cluster_time_offset_ - kMaxClockSampleRtt;
   if (route.is_clock_behind) {
+    behind_since_ = std::min(behind_since_, now);
     // Proxies that are behind by different amounts confirm only the smaller step.
     offset = max_rejected_offset_ = std::max(max_rejected_offset_, offset);
     if (!is_step_back_confirmed(now)) return;
     for (Route& other : routes_) other.is_clock_behind = false;
   }
   cluster_time_offset_ = offset;
-  offset_sampled_at_ = now;
+  behind_since_ = kNoDeadline;
   max_rejected_offset_ = Duration::min();
   has_resynced_ = false;
 }
 
 // One proxy whose clock has frozen would make this phone date its messages in the past. A large
 // step back therefore needs all answering proxies, of which a single one must have restarted, or
-// two intervals in which no reply has supported the current offset.
+// an interval in which every reply has been behind.
 bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
     return route.is_clock_behind && route.path.was_contacted() && route.path.timeout_count == 0;
@@ -50,8 +51,8 @@ bool Flow::is_step_back_confirmed(MonotonicTime now) const {
            route.path.is_answering();
   });
   return (!has_other_source && (behind_count >= 2 || has_resynced_)) ||
-         now - offset_sampled_at_ >=
-             std::max(2 * paths_.get_interval().get_max_interval(), kMinClockStepDelay);
+         now - behind_since_ >=
+             std::max(paths_.get_interval().get_max_interval(), kMinClockStepDelay);
 }
 
 }  // namespace sigedge::client

@@ -217,12 +217,15 @@ bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier,
     change_carrier(carrier);
   }
   // Timeouts during a silence are no evidence against a proxy, and its NAT mapping needs a refresh.
+  // If a round's own reply ends it, the others are probably just as late.
+  const bool is_late_reply = may_change_carrier && !search_.has_attempted();
   if (std::exchange(search_, {}).is_silent()) {
     for (Route& other : routes_) {
       if (!other.is_planned || &other == &route) continue;
       other.path.timeout_count = std::min<std::uint8_t>(other.path.timeout_count, 1);
       other.path.has_missed_round = false;
-      if (std::exchange(other.path.missed_round_count, 0) != 0 && !other.path.is_probing) {
+      if (std::exchange(other.path.missed_round_count, 0) != 0 && !other.path.is_probing &&
+          !(is_late_reply && other.path.state == State::kOpen)) {
         other.path.request_keepalive(Priority::kNeeded);
       }
     }

@@ -28,6 +28,8 @@ constexpr auto kSteps = std::to_array<Step>({{0},
 constexpr int kAttemptsAfterAdmission = 4;
 // A shorter silence is common, and must leave the next round its tokens.
 constexpr Duration kRadioGap = 3s;
+// Until an idle flow's first attempt.
+constexpr Duration kQueueAllowance = 4s;
 
 }  // namespace
 
@@ -84,12 +86,20 @@ std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& conte
   const MonotonicTime unreserved_at = is_admitted_   ? now
                                       : has_messages ? std::max(now, silent_since_ + kRadioGap)
                                                      : kNoDeadline;
-  const MonotonicTime due_at =
-      std::max(attempted_at_ + (has_messages ? timeout_
-                                             : std::min(compute_backoff(timeout_, backoff_count),
-                                                        std::max(timeout_, interval / 2))),
-               std::min(budget.get_spending_time(now, priority, token_count),
-                        budget.get_spending_time(unreserved_at, Priority::kPeriodic, token_count)));
+  const MonotonicTime paid_at =
+      std::min(budget.get_spending_time(now, priority, token_count),
+               budget.get_spending_time(unreserved_at, Priority::kPeriodic, token_count));
+  // A queue delays a whole fleet's replies, and an early attempt would only lengthen it.
+  const bool allows_for_queue =
+      !is_urgent && !is_needed && is_on_udp && std::ranges::any_of(routes, [](const Route& route) {
+        return route.path.state == Path::State::kOpen;
+      });
+  const Duration delay = has_messages       ? timeout_
+                         : allows_for_queue ? compute_backoff(kQueueAllowance, attempt_count_ + 1)
+                                            : compute_backoff(timeout_, backoff_count);
+  const MonotonicTime due_at = std::max(
+      paid_at, (allows_for_queue ? std::max(attempted_at_, silent_since_) : attempted_at_) +
+                   std::min(delay, std::max(timeout_, interval / 2)));
   if (due_at > now) {
     deadline = std::min(deadline, due_at);
     return {};

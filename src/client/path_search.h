@@ -47,6 +47,7 @@ class PathSearch {
   std::optional<Attempt> take_attempt(const Context& context, MonotonicTime& deadline);
 
   [[nodiscard]] bool is_silent() const { return silent_since_ != kNoDeadline; }
+  [[nodiscard]] bool has_attempted() const { return attempt_count_ != 0; }
   [[nodiscard]] bool is_new_network() const { return is_new_network_; }
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   // Returns the time of the next admission check, or of the handshake if is_admitted().

@@ -45,9 +45,11 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   const bool has_loss = sample.lost_segment_count >= 2 &&
                         static_cast<double>(sample.lost_segment_count) >=
                             kMinLossFraction * static_cast<double>(sample.segment_count);
+  // Trunks that have timed out in a queue report nothing more.
+  const bool has_queue = sample.trunk_delay ? *sample.trunk_delay > kMaxTrunkDelay
+                                            : sample.segment_count == 0 && was_strained_;
   const bool is_strained =
-      (has_loss || sample.trunk_delay > kMaxTrunkDelay || sample.is_worker_overloaded) &&
-      rate >= kMinSaturatedRate;
+      (has_loss || has_queue || sample.is_worker_overloaded) && rate >= kMinSaturatedRate;
   const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
   // A pause of the process is one sample, and must not count for its whole length.
   const double step_s = std::min(elapsed_s, 2.0);

@@ -133,7 +133,7 @@ TEST_F(ClientTest, RetriesBothRoutesWhenTheThirdEndsASilence) {
   run_until([&] { return datagram_count == initial_count + 4; });
   run_for(kRtt);
   has_ipv4 = true;
-  run_for(2s);
+  run_for(10s);  // An idle flow's second attempt follows its first by 8 s.
   EXPECT_EQ(get_status().answering_route_count, 3);
 }
 

@@ -112,7 +112,8 @@ void FakeCluster::send_datagram(const SocketAddress& destination, Transport tran
   if (datagram.size() == kMaxDatagramSize) ++mtu_probe_count;
   if (transport == Transport::kTcp ? !has_tcp : datagram.size() > max_uplink_size) return;
   const SourcePath source{mapping_number, transport, get_ip_version(destination)};
-  const Duration delay = kRtt / 2 + (transport == Transport::kTcp ? added_tcp_delay : 0s);
+  const Duration delay =
+      kRtt / 2 + queue_delay + (transport == Transport::kTcp ? added_tcp_delay : 0s);
   scheduler_.schedule_task(delay, [=, this, bytes = copy_bytes(datagram)] {
     if (Proxy* proxy = find_reachable_proxy(destination)) answer_datagram(*proxy, source, bytes);
   });

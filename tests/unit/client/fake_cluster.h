@@ -87,7 +87,8 @@ class FakeCluster : private ClientOutput {
   bool has_ipv6 = true;
   bool has_tcp = true;
   bool refuses_connections = true;   // Otherwise a handshake with a dead address times out.
-  Duration added_tcp_delay{};        // Of each uplink datagram.
+  Duration queue_delay{};            // Of each uplink datagram.
+  Duration added_tcp_delay{};        // The same, on TCP.
   bool is_udp_port_blocked = false;  // Until the phone replaces its sockets.
   bool loses_path_responses = false;
   bool validates_paths = true;  // Otherwise a response gets a reply without a challenge.

@@ -102,6 +102,16 @@ TEST_F(RoutePlanTest, UndetectedLossOfTwoProxiesAddsNoDatagram) {
   EXPECT_LE(count_datagrams(20), 60);
 }
 
+TEST_F(RoutePlanTest, LongQueueAddsNoDatagram) {
+  for (const Duration delay : {1s, 2s, 3s, 4s}) {
+    connect_until_end_of_round();
+    queue_delay = delay;
+    EXPECT_EQ(count_datagrams(1), 3) << delay / 1s;
+    EXPECT_EQ(count_datagrams(10), 30) << delay / 1s;
+    queue_delay = {};
+  }
+}
+
 TEST_F(RoutePlanTest, KeepsTwoRoutesAndOrdinaryDatagramsWithProxiesOfThePreviousRelease) {
   has_planner = false;
   connect_until_end_of_round();
