@@ -26,7 +26,7 @@ constexpr Duration kMaxHandshakeBackoff = 20s;
 // The verdict is not authenticated, so a forged hint must not disable the phone for long.
 constexpr Duration kMaxRetryHint = 60s;
 // Allows several attempts of a silent flow, and a slow read of its record.
-constexpr Duration kSilentFlowRetryTime = 4s;
+constexpr Duration kSilentFlowRetryTime = 6s;
 // A SIP stack repeats a request for this long (timers B and F of RFC 3261).
 constexpr Duration kMessageRepetitionPeriod = 32s;
 

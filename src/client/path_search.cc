@@ -25,7 +25,7 @@ constexpr auto kSteps = std::to_array<Step>({{0},
                                              {1, true, true},
                                              {kDiscovery, false, true},
                                              {kDiscovery}});
-constexpr int kAttemptsAfterAdmission = 4;
+constexpr int kAttemptsAfterAdmission = 6;
 // A shorter silence is common, and must leave the next round its tokens.
 constexpr Duration kRadioGap = 3s;
 // Until an idle flow's first attempt.
