@@ -91,10 +91,11 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     if (path.state == State::kOpen) path.attempt_count = 0;
     has_connected_ |= !is_unavailable;
   }
-  // An unprompted plan is that of a draining proxy.
-  return is_trusted(route) &&
-         (find_frame<RoutesFrame>(frames) != nullptr ||
-          find_frame<RoutePlanFrame>(frames) != nullptr || (is_validated && needs_plan_));
+  // A round's later plans answer reports of timeouts that its first reply may have refuted. An
+  // unprompted plan is that of a draining proxy.
+  if (!is_trusted(route) || (reply != nullptr && !needs_plan_)) return false;
+  return is_validated || find_frame<RoutesFrame>(frames) != nullptr ||
+         find_frame<RoutePlanFrame>(frames) != nullptr;
 }
 
 void PathModel::record_plan(const RoutePlanFrame* plan,

@@ -139,9 +139,21 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteReque
       plan.proxy_ids.push_back(candidate.proxy_id);
     }
   };
-  add_proxies(select_routes(ranked, target_count, request), kRouteCount);
   const Candidates lost = lost_placement_.rank_candidates(endpoint, kRouteCount);
-  if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
+  if (request.is_congested) {
+    Candidates known = placement_.rank_candidates(endpoint, members_.size());
+    known.erase(std::remove_if(known.begin(), known.end(),
+                               [&](const Candidate& candidate) {
+                                 return !absl::c_linear_search(request.open_ids,
+                                                               candidate.proxy_id);
+                               }),
+                known.end());
+    if (known.size() >= 2) add_proxies(known, request.max_route_count);
+  }
+  if (plan.proxy_ids.empty()) {
+    add_proxies(select_routes(ranked, target_count, request), kRouteCount);
+    if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
+  }
   plan.route_count = plan.proxy_ids.size();
   // A phone whose routes all fail then finds the first proxy that returns.
   add_proxies(ranked, kRouteCount);

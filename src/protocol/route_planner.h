@@ -19,6 +19,8 @@ struct RouteRequest {
   double draw = 0;
   // The planning proxy may be cut off, so the phone should also try one that it cannot vouch for.
   bool is_isolated = false;
+  // Its link is congested, so its reports are stale, and a phone with two routes keeps them all.
+  bool is_congested = false;
 };
 
 struct RoutePlan {

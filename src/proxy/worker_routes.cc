@@ -40,6 +40,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   if (digest == 0 && !has_lost_route && !needs_policy) return;
 
   request.is_isolated = !trunks_.is_serving() || trunks_.is_minority(flow.endpoint);
+  request.is_congested = peers_.is_link_unreliable() && !is_draining_;
   request.draw = compute_admission_draw(
       flow.endpoint,
       cluster_time_.time_since_epoch() / timing::compute_round_period(options_.keepalive.interval));
@@ -67,8 +68,10 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
       frame.lost_ids.push_back(proxy_id);
     }
   };
-  std::ranges::for_each(report->proxy_ids, add_if_lost);
-  std::ranges::for_each(std::span(plan.proxy_ids).first(plan.route_count), add_if_lost);
+  if (!request.is_congested) {
+    std::ranges::for_each(report->proxy_ids, add_if_lost);
+    std::ranges::for_each(std::span(plan.proxy_ids).first(plan.route_count), add_if_lost);
+  }
   reply.emplace_back(std::move(frame));
 }
 

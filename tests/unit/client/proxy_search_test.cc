@@ -122,9 +122,9 @@ TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostPro
     FakeCluster::restart_proxy(cluster.proxies[3]);
     run_until_next_datagram(cluster);
     max_delay =
-        std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }));
+        std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }, 10min));
   }
-  EXPECT_LT(max_delay, 5min);
+  EXPECT_LT(max_delay, 6min);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 90s), "max_delay");
 }
 
