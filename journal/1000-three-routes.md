@@ -56,6 +56,8 @@ Two routes lose nothing either, but leave a phone on one for 18 to 55 s at the m
 | One token for a TCP attempt | 7 of 48 phones exceeded P8 by up to 3.5: it is a SYN and a datagram | A second token once it is established |
 | Two tokens for it in advance | After the loss of all records, the handshake took 139 s instead of under 126 | The same |
 | Cancelling the MTU check at any silence | Large messages' own timeouts cancelled it: 22 calls failed in 60 s | Only a keepalive's timeout does |
+| Reporting two routes that miss one round as failed at once | A second route after an isolation took 37 to 55 s instead of 52 to 68. But an outage that ended inside a round, or a queue, moved two healthy routes: 19 of 96 test runs | Two missed rounds, always |
+| Adding tokens at a lost route and at each change of carrier | 11 to 24 of 5,000 phones exceeded P8 on congested links, where the expected challenge never came | Only a challenge or an epoch adds any |
 | Finding a proxy's new address from the sequence number that its RESYNC echoes | Slow, and a copied datagram could steer it | The RESYNC carries the address |
 | Ordering epochs by their bytes, to tell an old list from a new one | Without etcd, the generation is 0 | A list's epoch counts if it differs from the previous list's |
 | Letting a minority divert as soon as the other route had one timeout | No retransmission was ever protected | From the message's third timeout |

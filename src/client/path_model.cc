@@ -546,13 +546,9 @@ void PathModel::send_probe(MonotonicTime now, Route& route, Carrier carrier,
 
 RouteReportFrame PathModel::make_report() const {
   RouteReportFrame report;
-  // A phone that is left with one route does not wait for a second round of evidence.
-  const bool has_double_miss = std::ranges::count(routes_, true, [](const Route& route) {
-                                 return route.is_planned && route.path.has_missed_round;
-                               }) >= 2;
   for (const Route& route : routes_) {
     const Path& path = route.path;
-    if ((path.has_failed() || (has_double_miss && path.has_missed_round)) && !search_.is_silent()) {
+    if (path.has_failed() && !search_.is_silent()) {
       report.proxy_ids.push_back(route.entry.proxy_id);
     } else if (path.state == State::kOpen || path.is_probing || path.due == Priority::kNeeded) {
       report.proxy_ids.insert(report.proxy_ids.begin() + report.open_count++, route.entry.proxy_id);
