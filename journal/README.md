@@ -512,6 +512,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1000](1000-three-routes.md) Three routes, one plan a round, one token bucket
 - [1001](1001-admission-and-shares.md) Admission and shares from a proxy's own measurements
 - [1002](1002-routes-on-machines.md) The new routes on separate machines
+- [1003](1003-cost-of-three-routes.md) What the third route costs
 - [1020](1020-one-ranking-of-peers.md) One ranking of peers
 - [1021](1021-leaving-a-slow-gateway.md) Leaving a slow gateway without duplicates
 - [1022](1022-clearing-the-ground.md) What went with the releases before 0.4.0
