@@ -31,7 +31,7 @@ One of 48 generators, with 4.5 CPUs stolen, was still connecting at time 0 and a
 |---|---|---|---|---|
 | Connecting | 417 s; half by 134 s, 90% by 300 s | 65 s of link capacity | Proxy: 2.0; 2.3; 1.1; 2.5 of 8 | The second half shared the links with keepalives. The last generator had 3.4 CPUs stolen |
 | The first 20 s | Median 32 ms at 0 s, 73 ms at 8 s, 491 ms at 16 s | 5 ms | Gateway: 0.8; 1.5; 0.8; 0.9 of 4. Proxy: 1.1; 2.4; 1.6; 2.8 | Queues between gateways and proxies |
-| From then on | 80% or more of the messages lost | | About the same | Phones sent 2.2 times their packets, and proxies received half of the usual number |
+| From then on | 40% of the messages lost, rising to 87% | | About the same | Phones sent 2.2 times their packets, and proxies received half of the usual number |
 
 What was measured during the run:
 
@@ -55,3 +55,18 @@ These are single runs on a busy machine.
 | None | Collapses at the zone's loss |
 | A queue of 100 ms on every trunk counts as saturation | Collapses earlier, at the proxy's crash |
 | An idle silent phone waits 4 s, and a late reply causes no keepalives; a proxy whose trunks have timed out stays saturated | The same. Proxies that admitted 6% still read 500 records a second |
+| A proxy whose trunks are late plans only the open routes, and a phone follows only a round's first plan | Recovers 60 s after the crash, and collapses at the zone's loss: 40,853 of 98,212 lost. The small version loses 0 instead of 713 |
+| Two routes that miss one round are no longer reported as failed | **Kept up to here.** With the next row's changes, the crash passes in four runs of four |
+| [A congested planner assumes its own admission for the others; second routes are refused at 95%, and twice as fast](alternatives/1002-earlier-refusals-on-e32aa455.patch) | Either or both: the zone's loss still collapses, 15 to 30 s later. Not kept |
+
+With the kept changes and the first of the last row, `two-slow-links` still loses 0 of 156,127, at 1.12 times the packets. 9 messages were duplicated, and 628 second routes were late.
+
+## What stands in the way
+
+- **A queue turns a slow proxy into a lost one.** Its excess fills 2.5 s of queue in about 8 s, and its trunks time out, while a lower share needs a round of 30 s. Its phones then all need second routes, which the zone's
+  other proxies cannot carry: 1,500 keepalives and 600 trunk segments a second, on links of 2,000. Without a queue, the trunks survive by retransmission.
+- **Once store reads time out, no new route completes,** and each phone with one route keeps trying three times a round. The collapsed proxies read 170 to 680 records a second and validated at most 40 paths.
+- **Nothing reduces a gateway's packets** when its link queues: second copies, retransmissions and pings continue.
+
+Options that are not tried: a trunk timeout that grows with the measured round trip; a proxy that refuses a new route at once while its store reads fail; second copies and admission that follow
+the trunks' delay; and fewer trunks for each gateway, so that frames share segments. A run on fewer machines should give each gateway its full load first.

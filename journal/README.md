@@ -543,3 +543,5 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1160](1160-listener-design.md) Phones with no added software: the listener
 - [1161](1161-idle-connection-memory.md) Under 10 kB for an idle TLS connection
 - [1162](1162-listener-cost.md) Where a listener's time goes
+- [1163](1163-listener-review.md) A review of the listener
+- [1180](1180-review-of-changed-checks.md) Review of the checks that changed since 0.4.0
