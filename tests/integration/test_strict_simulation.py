@@ -44,6 +44,6 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
 
 
 @pytest.mark.slow
-@expect_miss("about 0.1% of the seeds miss a message's or a repair's deadline")
+@expect_miss("about 0.15% of the seeds miss a message's or a repair's deadline")
 def test_many_seeds_meet_their_bounds():
     run_simulator(4000)
