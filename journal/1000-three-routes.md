@@ -64,7 +64,7 @@ Two routes lose nothing either, but leave a phone on one for 18 to 55 s at the m
 
 ## What it costs
 
-- **Size.** The path model and repair have 1,600 lines, against 2,240. The goal was half. Admission and shares add 260. What remains is mostly
+- **Size.** The path model and repair have 1,650 lines, against 2,240. The goal was half. Admission and shares add 260. What remains is mostly
   carriers, MTU, NAT rebinding and partitions, which three routes do not simplify.
 - **No alert.** Three crashes 5 s apart lost 35 of 4,349 messages, where 0.4.0 repaired in between.
 - **The search is slower once the bucket is empty,** because P8 now counts connections. With 11 of 12 proxies down, 23 messages in succession were lost instead of 2.
