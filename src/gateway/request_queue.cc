@@ -61,22 +61,6 @@ std::uint16_t compute_admission_hash(std::uint64_t key, const sip::Message& requ
 
 }  // namespace
 
-void RequestQueue::ServiceTimeMeter::add_sample(Duration elapsed, double request_count) {
-  constexpr Duration kMinHistory = 250ms;
-  constexpr double kMinRequestCount = 256;
-  elapsed_ += elapsed;
-  request_count_ += request_count;
-  if (elapsed_ >= 2 * kMinHistory && request_count_ >= 2 * kMinRequestCount) {
-    elapsed_ /= 2;
-    request_count_ /= 2;
-  }
-}
-
-Duration RequestQueue::ServiceTimeMeter::predict_delay(std::size_t request_count) const {
-  return std::chrono::floor<Duration>(elapsed_ *
-                                      (static_cast<double>(request_count) / request_count_));
-}
-
 void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& source,
                                        const sip::Frame& frame) {
   if (is_overload_ack(frame.text)) return;

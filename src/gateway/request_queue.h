@@ -68,18 +68,6 @@ class RequestQueue {
   };
   using Entries = std::deque<Entry>;
 
-  // Measures the time that a busy worker needs for a queued request.
-  class ServiceTimeMeter {
-   public:
-    void add_sample(Duration elapsed, double request_count);
-    [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
-
-   private:
-    // The initial values only prevent a division by 0.
-    Duration elapsed_ = 100us;
-    double request_count_ = 10;
-  };
-
   // Counts the message. Returns whether it needs no classification, because nothing waits.
   bool try_bypass_queue();
   void refuse_core_request(const sip::Peer& source, const sip::Message& request);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
 #include "base/fair_pool.h"
+#include "protocol/message_id.h"
 #include "protocol/message_priority.h"
 
 namespace sigedge {
@@ -19,7 +21,7 @@ enum class WorkClass : std::uint8_t {
 };
 
 // An OverloadController's decision. Any node can apply it, so work is refused where that is
-// cheapest. On a trunk, it goes from the gateway to the proxy.
+// cheapest. On a trunk, it goes in both directions.
 struct AdmissionLevel {
   static constexpr std::uint8_t kType = 0x1c;
   static constexpr std::uint16_t kAll = UINT16_MAX;
@@ -31,6 +33,9 @@ struct AdmissionLevel {
   [[nodiscard]] std::uint16_t get_fraction(WorkClass work_class) const {
     return fractions[static_cast<std::size_t>(work_class)];
   }
+  void set_fraction(WorkClass work_class, std::uint16_t fraction) {
+    fractions[static_cast<std::size_t>(work_class)] = fraction;
+  }
   [[nodiscard]] bool admits_all() const { return fractions == AdmissionLevel{}.fractions; }
 
   friend bool operator==(const AdmissionLevel&, const AdmissionLevel&) = default;
@@ -39,6 +44,21 @@ struct AdmissionLevel {
   std::array<std::uint16_t, 4> fractions{kAll, kAll, kAll, kAll};
   Duration queue_delay{};  // That a new request must expect. 0 without a backlog.
 };
+
+// The same for all fragments and copies of a message, in its sender and in every node.
+inline std::uint16_t compute_admission_hash(const MessageId& id) {
+  constexpr std::uint64_t kOddMultiplier = 0x9e37'79b9'7f4a'7c15;
+  return ((id.sender_instance + id.number) * kOddMultiplier >> 48) % AdmissionLevel::kAll;
+}
+
+// One byte holds the square root of a fraction, rounded up, so small ones keep their precision.
+inline std::uint8_t compress_fraction(std::uint16_t fraction) {
+  return static_cast<std::uint8_t>(
+      std::ceil(UINT8_MAX * std::sqrt(1.0 * fraction / AdmissionLevel::kAll)));
+}
+constexpr std::uint16_t expand_fraction(std::uint8_t root) {
+  return std::uint32_t{AdmissionLevel::kAll} * root * root / (UINT8_MAX * UINT8_MAX);
+}
 
 // Separates heavy users' excess from other work. Not thread-safe.
 class WorkClassifier {

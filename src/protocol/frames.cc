@@ -6,6 +6,10 @@
 namespace sigedge {
 namespace {
 
+// An OverloadFrame's last byte has the flag, and the delay in this unit.
+constexpr std::uint8_t kBusyFlag = 0x80;
+constexpr Duration kOverloadDelayUnit = 50ms;
+
 struct FrameBodyWriter {
   ByteWriter& writer;
 
@@ -71,6 +75,13 @@ struct FrameBodyWriter {
   }
   void operator()(const RenewFrame& /*frame*/) const {}
   void operator()(const RefusalFrame& frame) const { writer.write_u64(frame.message_number); }
+  void operator()(const OverloadFrame& frame) const {
+    writer.write_u8(compress_fraction(frame.level.get_fraction(WorkClass::kNewRequest)));
+    writer.write_u8(compress_fraction(frame.level.get_fraction(WorkClass::kNewCall)));
+    const auto delay = (frame.level.queue_delay + kOverloadDelayUnit - 1us) / kOverloadDelayUnit;
+    writer.write_u8(std::min<Duration::rep>(delay, kBusyFlag - 1) |
+                    (frame.is_busy ? kBusyFlag : 0));
+  }
   void operator()(const ProxyAddressFrame& frame) const {
     writer.write_bytes(frame.address.ip.bytes);
     writer.write_u16(frame.address.port);
@@ -112,6 +123,17 @@ KeepalivePolicyFrame read_keepalive_policy(ByteReader& body) {
 GatewayOfferFrame read_gateway_offer(ByteReader& body) {
   GatewayOfferFrame frame{.is_minority = read_flag(body)};
   for (GatewayId& id : frame.gateway_ids) id = GatewayId{body.read_u32()};
+  return frame;
+}
+
+OverloadFrame read_overload(ByteReader& body) {
+  OverloadFrame frame;
+  frame.level.set_fraction(WorkClass::kNewRequest, expand_fraction(body.read_u8()));
+  frame.level.set_fraction(WorkClass::kNewCall, expand_fraction(body.read_u8()));
+  const std::uint8_t flag_and_delay = body.read_u8();
+  frame.level.queue_delay = flag_and_delay % kBusyFlag * kOverloadDelayUnit;
+  frame.is_busy = flag_and_delay >= kBusyFlag;
+  body.read_remaining();
   return frame;
 }
 
@@ -216,6 +238,9 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       break;
     case RefusalFrame::kType:
       frames.emplace_back(RefusalFrame{body.read_u64()});
+      break;
+    case OverloadFrame::kType:
+      frames.emplace_back(read_overload(body));
       break;
     case RenewFrame::kType:
       frames.emplace_back(RenewFrame{});

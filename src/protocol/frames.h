@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/byte_io.h"
+#include "protocol/admission.h"
 #include "protocol/datagram.h"
 #include "protocol/message_id.h"
 #include "protocol/message_priority.h"
@@ -180,7 +181,8 @@ struct RenewFrame {
   static constexpr std::uint8_t kType = 0x14;
 };
 
-// Downlink: the proxy has discarded the last fragment of one copy, for its gateway's overload.
+// Downlink: the proxy has discarded the last fragment of one copy, for its own or its gateway's
+// overload.
 struct RefusalFrame {
   static constexpr std::uint8_t kType = 0x15;
 
@@ -216,12 +218,23 @@ struct ProxyAddressFrame {
   SocketAddress address;
 };
 
+// Downlink, beside the other frames of a proxy whose worker or link is saturated: load explains a
+// silence. It fits beside a full fragment.
+struct OverloadFrame {
+  static constexpr std::uint8_t kType = 0x20;
+  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 3;
+
+  // Only the fractions of new requests and calls are sent. All values are rounded up.
+  AdmissionLevel level;
+  bool is_busy = false;  // The proxy should be sent no second copies.
+};
+
 using Frame =
     std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
                  UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame,
                  RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame, AlternateRoutesFrame,
                  LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame, RenewFrame,
-                 RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame>;
+                 RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame, OverloadFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

@@ -41,6 +41,22 @@ double compute_fraction(Duration delay, Duration target) {
 
 }  // namespace
 
+void ServiceTimeMeter::add_sample(Duration elapsed, double request_count) {
+  constexpr Duration kMinHistory = 250ms;
+  constexpr double kMinRequestCount = 256;
+  elapsed_ += elapsed;
+  request_count_ += request_count;
+  if (elapsed_ >= 2 * kMinHistory && request_count_ >= 2 * kMinRequestCount) {
+    elapsed_ /= 2;
+    request_count_ /= 2;
+  }
+}
+
+Duration ServiceTimeMeter::predict_delay(std::size_t request_count) const {
+  return std::chrono::floor<Duration>(elapsed_ *
+                                      (static_cast<double>(request_count) / request_count_));
+}
+
 Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now, Duration elapsed,
                                                               Duration delay) {
   allowance_ -=

@@ -13,6 +13,18 @@ struct QueueDelays {
   Duration excess{};       // In its queue, for WorkClass::kExcess.
 };
 
+// Measures the time that a busy worker needs for a queued request.
+class ServiceTimeMeter {
+ public:
+  void add_sample(Duration elapsed, double request_count);
+  [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
+
+ private:
+  // The initial values only prevent a division by 0.
+  Duration elapsed_ = 100us;
+  double request_count_ = 10;
+};
+
 // Derives a worker's AdmissionLevel from its delays. Each class has a target delay, and its
 // admitted fraction halves with every kHalvingDelay beyond that. The queue is thus the only
 // integrator, and the loop's time constant is the same at any load. A burst allowance is added to

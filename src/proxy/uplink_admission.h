@@ -32,11 +32,10 @@ class UplinkAdmission {
       return false;
     }
     if (level_.admits_all()) return true;
-    constexpr std::uint64_t kOddMultiplier = 0x9e37'79b9'7f4a'7c15;
-    std::uint64_t key = fragment.message_id.sender_instance + fragment.message_id.number;
-    if (priority == MessagePriority::kNormal) key += now.time_since_epoch() / 100ms;
+    MessageId id = fragment.message_id;
+    if (priority == MessagePriority::kNormal) id.number += now.time_since_epoch() / 100ms;
     return level_.admits(classifier_.classify_message(now, hash_identity(identity), priority),
-                         static_cast<std::uint16_t>(key * kOddMultiplier >> 48));
+                         compute_admission_hash(id));
   }
 
  private:

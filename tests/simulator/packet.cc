@@ -76,6 +76,10 @@ struct FrameDescriber {
                        frame.diversion_quorum);
   }
   std::string operator()(const RenewFrame& /*frame*/) const { return "renew"; }
+  std::string operator()(const OverloadFrame& frame) const {
+    return fmt::format("overload fractions={} is_busy={}", fmt::join(frame.level.fractions, ","),
+                       frame.is_busy);
+  }
   std::string operator()(const RefusalFrame& frame) const {
     return fmt::format("refusal(#{})", frame.message_number);
   }
