@@ -146,6 +146,7 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   search.last_search_at = now;
   search.next_search_at = now + kSearchInterval;
   search.awaited_absence_count = 0;
+  search.standby.reset();
   search.has_skipped_proxy = get_trunks(endpoint).get_route_losses(now, endpoint).has_missing_trunk;
   search.is_exhaustive = is_full || proxy_count <= kPartialSearchProxyCount;
 
@@ -182,23 +183,40 @@ SearchResult EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
     }
     return SearchResult::kUndecided;
   }
-  if (report.query_number != search.search_count || search.awaited_absence_count == 0 ||
-      --search.awaited_absence_count != 0) {
+  if (report.query_number != search.search_count || search.awaited_absence_count == 0) {
     return SearchResult::kUndecided;
   }
+  if (report.holder && report.flow_created_at) {
+    search.standby = std::max(search.standby, {{*report.flow_created_at, proxy_id}});
+  }
+  if (--search.awaited_absence_count != 0) return SearchResult::kUndecided;
 
   // The next search asks the same proxies, so the messages that wait need not.
   search.absence_expires_at = search.next_search_at + kAbsenceLifetime / 2;
   if (search.is_exhaustive) {
     const SearchResult result = interpret_absence(now, report.endpoint);
     const bool has_unasked_proxy = result == SearchResult::kNoFlow && search.has_skipped_proxy;
-    return has_unasked_proxy ? SearchResult::kUndecided : result;
+    if (has_unasked_proxy) return SearchResult::kUndecided;
+    if (result != SearchResult::kNoFlow || !search.standby) return result;
+    promote_standby(report.endpoint, state);
+    return SearchResult::kUndecided;
   }
   if (search.search_count == 1) {
     search.next_search_at = now;
     start_search(now, report.endpoint);
   }
   return SearchResult::kUndecided;
+}
+
+// The standby's answer to the repeated query ends the search.
+void EndpointLocator::promote_standby(const EndpointId& endpoint, EndpointState& state) {
+  const auto [attached_at, standby] = *std::exchange(state.search->standby, std::nullopt);
+  state.search->awaited_absence_count = 1;
+  ProxyTrunks& trunks = get_trunks(endpoint);
+  trunks.send_message(standby, endpoint, LocationNotice{endpoint, standby, attached_at, standby},
+                      state.identity);
+  trunks.send_message(standby, endpoint, PresenceQuery{endpoint, state.search->search_count},
+                      state.identity);
 }
 
 SearchResult EndpointLocator::interpret_absence(MonotonicTime now, const EndpointId& endpoint) {

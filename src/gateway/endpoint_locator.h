@@ -23,6 +23,8 @@ struct SearchState {
   std::uint32_t awaited_absence_count = 0;  // 0 once the latest search has ended.
   bool is_exhaustive = false;      // The latest search has asked every proxy that has a trunk.
   bool has_skipped_proxy = false;  // When it started, one that may have the endpoint had none.
+  // Of the latest search: the most recent of a listener endpoint's superseded connections.
+  std::optional<std::pair<ClusterTime, ProxyId>> standby;
 };
 
 // What a gateway knows about an endpoint with recent messages. It holds nothing for other phones.
@@ -88,6 +90,8 @@ class EndpointLocator {
   void remove_unused_states(MonotonicTime now);
 
  private:
+  void promote_standby(const EndpointId& endpoint, EndpointState& state);
+
   ProxyTrunks& proxy_trunks_;
   ProxyTrunks& listener_trunks_;
   // Segments grow and are swept independently, so that neither stalls the worker.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "protocol/identity.h"
 #include "protocol/listener_endpoint.h"
 #include "sip/contact_alias.h"
 
@@ -124,6 +125,19 @@ std::string get_address_of_record(const sip::Message& message, HeaderType type) 
   }
   return fmt::format("sip:{}@{}", uri->user,
                      absl::AsciiStrToLower(std::string(uri->host_port.host)));
+}
+
+bool has_credentials_of(const sip::Message& message, std::string_view address_of_record) {
+  const sip::Header* const header = message.find_header("Proxy-Authorization");
+  if (header == nullptr) return false;
+  const std::string identity = canonicalize_identity(address_of_record);
+  const auto has_parameter = [&](std::string_view name, std::string_view value) {
+    return header->value.find(fmt::format("{}=\"{}\"", name, value)) != std::string_view::npos;
+  };
+  const std::size_t at_index = identity.rfind('@');
+  return has_parameter("username", identity) ||
+         (has_parameter("username", identity.substr(0, at_index)) &&
+          has_parameter("realm", identity.substr(at_index + 1)));
 }
 
 InstanceTag derive_registered_instance(const Credential& credential, const sip::Message& request) {

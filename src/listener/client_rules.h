@@ -23,6 +23,9 @@ EndpointId make_client_endpoint(const Credential& credential, const InstanceTag&
 // USER has no password or parameter, which a core could ignore while a revocation does not.
 std::string get_address_of_record(const sip::Message& message, sip::HeaderType type);
 
+// Returns whether the credentials of `message` claim to be those of `address_of_record`.
+bool has_credentials_of(const sip::Message& message, std::string_view address_of_record);
+
 // Returns the instance that a REGISTER binds: a hash of its +sip.instance and reg-id (RFC 5626),
 // and without a certificate of its address of record.
 InstanceTag derive_registered_instance(const Credential& credential, const sip::Message& request);

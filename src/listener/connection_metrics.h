@@ -12,16 +12,18 @@ enum class CloseReason : std::uint8_t {
   kRefused,    // By a limit, or for lack of a gateway, before any public-key operation.
   kHandshake,  // The PROXY header, the TLS handshake or the WebSocket upgrade failed.
   kMalformed,
-  kTimeout,   // It stalled, or the core has not accepted it in time.
-  kOverflow,  // It does not read its messages, or its identity has too many connections.
-  kRevoked,   // Its credential or its registration is no longer valid.
-  kDrain,     // The listener stops, or a TLS 1.2 key has reached its usage limit.
+  kTimeout,    // It stalled, or the core has not accepted it in time.
+  kOverflow,   // It does not read its messages, or its identity has too many connections.
+  kRevoked,    // Its credential or its registration is no longer valid.
+  kDrain,      // The listener stops, or a TLS 1.2 key has reached its usage limit.
+  kNoGateway,  // The worker has had no trunk for too long.
 };
 
 // The values of the `reason` metric label, indexed by CloseReason.
-inline constexpr auto kCloseReasonNames = std::to_array<std::string_view>(
-    {"peer", "refused", "handshake", "malformed", "timeout", "overflow", "revoked", "drain"});
-static_assert(kCloseReasonNames.size() == static_cast<int>(CloseReason::kDrain) + 1);
+inline constexpr auto kCloseReasonNames =
+    std::to_array<std::string_view>({"peer", "refused", "handshake", "malformed", "timeout",
+                                     "overflow", "revoked", "drain", "no_gateway"});
+static_assert(kCloseReasonNames.size() == static_cast<int>(CloseReason::kNoGateway) + 1);
 
 // Each worker has its own instance.
 struct ConnectionMetrics {

@@ -18,6 +18,8 @@ constexpr Duration kHandshakeTimeSlice = 2ms;
 constexpr std::size_t kMaxHandshakeInputSize = 64 << 10;
 constexpr Duration kCheckInterval = 10s;
 constexpr std::size_t kChecksPerTick = 10'000;
+// Without a trunk for this long, messages time out, and so do keepalives (RFC 5626 section 4.4.1).
+constexpr Duration kMaxOutageDuration = timing::kSendTimeout;
 
 constexpr net::TcpStreamOptions kStreamOptions{.max_queued_bytes = 1 << 20,
                                                .retains_queue_capacity = false};
@@ -66,12 +68,13 @@ void ConnectionServer::set_keys(ServerKeys keys) {
   next_check_at_ = {};
 }
 
-void ConnectionServer::handle_tick(MonotonicTime now) {
+void ConnectionServer::handle_tick(MonotonicTime now, bool is_excluded) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     handle_timer(now, connections_.at(timers_.begin()->second));
   }
   check_next_connections(now);
-  if (drain_) drain_connections(now);
+  if (drain_) drain_connections(now, *drain_, CloseReason::kDrain, {"the listener drains"});
+  handle_outage(now, is_excluded);
   if (now >= next_maintenance_at_) {
     next_maintenance_at_ = now + 1s;
     limiter_.remove_full_buckets(now);
@@ -82,15 +85,11 @@ void ConnectionServer::handle_tick(MonotonicTime now) {
 
 void ConnectionServer::start_drain(MonotonicTime now) {
   listeners_.clear();
-  std::vector<ConnectionId> ids;
-  for (const auto& [id, connection] : connections_) ids.push_back(id);
-  drain_.emplace(now, config_.drain_period, ids);
+  drain_.emplace(now, config_.drain_period, list_connections());
 }
 
 void ConnectionServer::send_to_connection(ConnectionId id, ByteView message) {
-  Connection& connection = connections_.at(id);
-  if (connection.is_closing || !connection.channel->messages.is_open()) return;
-  connection.channel->messages.write_message(message, make_plaintext_sink(connection));
+  send_message(connections_.at(id), message);
 }
 
 void ConnectionServer::accept_connection(ConnectionId id, std::string_view identity) {
@@ -267,7 +266,7 @@ void ConnectionServer::read_records(MonotonicTime now, Connection& connection, B
   const MessageStream::FrameCallback handle_frame = [&](const sip::Frame& frame) {
     ++unit_count;
     connection.stall_deadline = kNoDeadline;
-    if (frame.type == sip::FrameType::kPing) return metrics_.keepalive_count.increment();
+    if (frame.type == sip::FrameType::kPing) return answer_ping(connection);
     if (!connection.is_closing) router_.handle_frame(now, connection.id, frame);
   };
   TlsRecords::PlaintextBuffer buffer;
@@ -304,6 +303,21 @@ void ConnectionServer::read_records(MonotonicTime now, Connection& connection, B
     connection.stall_deadline = std::max(now, connection.resume_at) + kStallTimeout;
   }
   update_timer(connection);
+}
+
+// A pong tells the client that it can be called, so it waits for a trunk.
+void ConnectionServer::answer_ping(Connection& connection) {
+  if (router_.get_link().is_serving()) {
+    metrics_.keepalive_count.increment();
+    send_message(connection, to_byte_view(sip::kCrlf));
+  } else if (!std::exchange(connection.awaits_pong, true)) {
+    unanswered_pings_.push_back(connection.id);
+  }
+}
+
+void ConnectionServer::send_message(Connection& connection, ByteView message) {
+  if (connection.is_closing || !connection.channel->messages.is_open()) return;
+  connection.channel->messages.write_message(message, make_plaintext_sink(connection));
 }
 
 ByteSink ConnectionServer::make_plaintext_sink(Connection& connection) {
@@ -353,7 +367,7 @@ void ConnectionServer::handle_timer(MonotonicTime now, Connection& connection) {
 void ConnectionServer::check_next_connections(MonotonicTime now) {
   if (unchecked_connections_.empty() && now >= next_check_at_) {
     next_check_at_ = now + kCheckInterval;
-    for (const auto& [id, connection] : connections_) unchecked_connections_.push_back(id);
+    unchecked_connections_ = list_connections();
   }
   for (std::size_t count = std::min(unchecked_connections_.size(), kChecksPerTick); count > 0;
        --count) {
@@ -370,12 +384,37 @@ void ConnectionServer::check_next_connections(MonotonicTime now) {
   }
 }
 
-void ConnectionServer::drain_connections(MonotonicTime now) {
-  drain_->close_due_connections(now, [this](ConnectionId id, bool is_forced) {
+// The clients of a worker without trunks cannot be called, and another listener may serve them.
+void ConnectionServer::handle_outage(MonotonicTime now, bool is_excluded) {
+  if (router_.get_link().is_serving()) {
+    last_served_at_ = now;
+    outage_drain_.reset();
+    for (const ConnectionId id : std::exchange(unanswered_pings_, {})) {
+      const auto entry = connections_.find(id);
+      if (entry == connections_.end()) continue;
+      entry->second.awaits_pong = false;
+      answer_ping(entry->second);
+    }
+  } else if (outage_drain_) {
+    drain_connections(now, *outage_drain_, CloseReason::kNoGateway, {"no gateway has a trunk"});
+  } else if (is_excluded || now - last_served_at_ >= kMaxOutageDuration) {
+    outage_drain_.emplace(now, config_.drain_period, list_connections());
+  }
+}
+
+std::vector<ConnectionId> ConnectionServer::list_connections() const {
+  std::vector<ConnectionId> ids;
+  for (const auto& [id, connection] : connections_) ids.push_back(id);
+  return ids;
+}
+
+void ConnectionServer::drain_connections(MonotonicTime now, Drain& drain, CloseReason reason,
+                                         const Error& cause) {
+  drain.close_due_connections(now, [&](ConnectionId id, bool is_forced) {
     const auto entry = connections_.find(id);
     if (entry == connections_.end() || entry->second.is_closing) return true;
     if (!is_forced && entry->second.channel && router_.has_transaction(id)) return false;
-    close_connection(entry->second, CloseReason::kDrain, {"the listener drains"});
+    close_connection(entry->second, reason, cause);
     return true;
   });
 }
@@ -384,7 +423,8 @@ void ConnectionServer::close_connection(Connection& connection, CloseReason reas
                                         const Error& cause) {
   if (std::exchange(connection.is_closing, true)) return;
   metrics_.close_counts[static_cast<std::size_t>(reason)]->increment();
-  const bool is_orderly = reason == CloseReason::kPeer || reason == CloseReason::kDrain;
+  const bool is_drained = reason == CloseReason::kDrain || reason == CloseReason::kNoGateway;
+  const bool is_orderly = reason == CloseReason::kPeer || is_drained;
   (is_orderly ? service::log_debug : service::log_info)(
       "connection closed", {{"client", connection.source}, {"cause", cause}});
   admission_.release_connection(connection.id, proxy::hash_source(connection.source.ip));
@@ -396,7 +436,7 @@ void ConnectionServer::close_connection(Connection& connection, CloseReason reas
     }
     // After an overflow, a record is missing from the stream.
     if (reason != CloseReason::kOverflow) {
-      if (reason == CloseReason::kDrain || reason == CloseReason::kRevoked) {
+      if (is_drained || reason == CloseReason::kRevoked) {
         connection.channel->messages.write_close(make_plaintext_sink(connection));
       }
       connection.channel->records.write_closing_alert(

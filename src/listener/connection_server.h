@@ -33,7 +33,8 @@ class ConnectionServer final : public RouterOutput {
 
   // Also checks all open connections again, as a change of the router's revocations requires.
   void set_keys(ServerKeys keys);
-  void handle_tick(MonotonicTime now);
+  // A listener that `is_excluded` does not wait for its trunks to return.
+  void handle_tick(MonotonicTime now, bool is_excluded);
   // Stops accepting, and closes the connections evenly over config.drain_period.
   void start_drain(MonotonicTime now);
 
@@ -69,6 +70,7 @@ class ConnectionServer final : public RouterOutput {
     std::optional<IdentityHash> identity;
     bool is_closing = false;
     bool is_paused = false;
+    bool awaits_pong = false;  // As in `unanswered_pings_`.
     MonotonicTime last_read_at;
     MonotonicTime resume_at;
     MonotonicTime authentication_deadline = kNoDeadline;
@@ -86,6 +88,8 @@ class ConnectionServer final : public RouterOutput {
   void establish_connection(MonotonicTime now, Connection& connection);
   void authenticate_connection(Connection& connection, std::string_view identity);
   void read_records(MonotonicTime now, Connection& connection, ByteView input);
+  void answer_ping(Connection& connection);
+  void send_message(Connection& connection, ByteView message);
   // Returns a sink that encrypts for `connection`.
   ByteSink make_plaintext_sink(Connection& connection);
   void write_bytes(Connection& connection, ByteView bytes);
@@ -94,7 +98,9 @@ class ConnectionServer final : public RouterOutput {
   void update_timer(Connection& connection);
   void handle_timer(MonotonicTime now, Connection& connection);
   void check_next_connections(MonotonicTime now);
-  void drain_connections(MonotonicTime now);
+  void handle_outage(MonotonicTime now, bool is_excluded);
+  [[nodiscard]] std::vector<ConnectionId> list_connections() const;
+  void drain_connections(MonotonicTime now, Drain& drain, CloseReason reason, const Error& cause);
   // Any callback may call it: the connection is removed later.
   void close_connection(Connection& connection, CloseReason reason, const Error& cause);
   void release_closed_connections();
@@ -117,6 +123,10 @@ class ConnectionServer final : public RouterOutput {
   MonotonicTime next_check_at_;
   MonotonicTime next_maintenance_at_;
   std::optional<Drain> drain_;
+  MonotonicTime last_served_at_;
+  // These two are empty while the worker has a trunk.
+  std::optional<Drain> outage_drain_;
+  std::vector<ConnectionId> unanswered_pings_;
   net::Timer handshake_timer_;
   net::DeferredTask release_task_;
 };

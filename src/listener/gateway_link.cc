@@ -195,6 +195,9 @@ void GatewayLink::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
     report.certificate_tag = sender.certificate_tag;
     // The gateway searches because the directory has no entry.
     announce_endpoint(query.endpoint);
+  } else if (const auto attached_at = host_.find_standby_time(query.endpoint)) {
+    report.holder = options_.worker_id;
+    report.flow_created_at = attached_at;
   }
   trunks_.send_message(trunk_id, report);
 }
@@ -205,6 +208,9 @@ void GatewayLink::handle_location(TrunkId trunk_id, const LocationNotice& notice
   const std::optional<ClusterTime> attached_at = host_.find_attachment_time(endpoint);
   if (notice.holder != options_.worker_id && attached_at && *attached_at < notice.attached_at) {
     host_.detach_endpoint(endpoint);
+  }
+  if (notice.recipient == notice.holder && !attached_at && host_.find_standby_time(endpoint)) {
+    host_.promote_standby(endpoint);
   }
   if (notice.recipient) return;
 

@@ -20,7 +20,7 @@ struct SenderInfo {
   SocketAddress address;
 };
 
-// Only deliver_message() may call back into the link.
+// Only deliver_message() and promote_standby() may call back into the link.
 class EndpointHost {
  public:
   virtual ~EndpointHost() = default;
@@ -32,8 +32,13 @@ class EndpointHost {
       const EndpointId& endpoint) const = 0;
   // Returns false to leave `message` unacknowledged, so that the gateway sends it again.
   virtual bool deliver_message(const EndpointId& endpoint, ByteView message) = 0;
-  // A later connection of the endpoint is at another worker.
+  // A later connection of the endpoint is at another worker. This one becomes a standby.
   virtual void detach_endpoint(const EndpointId& endpoint) = 0;
+  // Returns when the latest standby took the endpoint over, or nothing if there is none.
+  [[nodiscard]] virtual std::optional<ClusterTime> find_standby_time(
+      const EndpointId& endpoint) const = 0;
+  // Attaches the latest standby. Requires one, and an endpoint without a connection.
+  virtual void promote_standby(const EndpointId& endpoint) = 0;
 };
 
 struct LinkOptions {

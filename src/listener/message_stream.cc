@@ -17,11 +17,11 @@ Result<> MessageStream::process_input(ByteView input, const FrameCallback& on_fr
                                       const ByteSink& sink) {
   if (!is_open()) return process_upgrade(input, on_frame, sink);
   auto* const websocket = std::get_if<WebSocketFramer>(&state_);
-  if (websocket == nullptr) return process_sip_stream(input, on_frame, sink);
+  if (websocket == nullptr) return process_sip_stream(input, on_frame);
   // Each WebSocket message is one SIP message, with or without Content-Length (RFC 7118 section 5).
   const auto deliver_message = [&](ByteView message) {
     const std::string_view text = to_string_view(message);
-    if (text == kEmptyLine) return deliver_frame({sip::FrameType::kPing}, on_frame, sink);
+    if (text == kEmptyLine) return on_frame({sip::FrameType::kPing});
     if (!sip::trim_whitespace(text).empty()) on_frame({sip::FrameType::kMessage, text});
   };
   return websocket->process_input(input, deliver_message, sink);
@@ -67,13 +67,12 @@ Result<> MessageStream::process_upgrade(ByteView input, const FrameCallback& on_
 }
 
 // Unlike a core's connection, this one has a single sender, so an oversized message ends it.
-Result<> MessageStream::process_sip_stream(ByteView input, const FrameCallback& on_frame,
-                                           const ByteSink& sink) {
+Result<> MessageStream::process_sip_stream(ByteView input, const FrameCallback& on_frame) {
   auto& framer = std::get<sip::StreamFramer>(state_);
   framer.append_bytes(to_string_view(input));
   bool is_oversized = false;
   while (const auto frame = is_oversized ? std::nullopt : framer.read_frame()) {
-    deliver_frame(*frame, on_frame, sink);
+    on_frame(*frame);
     is_oversized = frame->type == sip::FrameType::kOversized;
   }
   if (is_oversized || framer.get_unread_size() > kMaxApplicationMessageSize) {
@@ -82,12 +81,6 @@ Result<> MessageStream::process_sip_stream(ByteView input, const FrameCallback& 
   if (framer.has_failed()) return Error{"SIP message has no valid Content-Length"};
   framer.release_empty_buffer();
   return {};
-}
-
-void MessageStream::deliver_frame(const sip::Frame& frame, const FrameCallback& on_frame,
-                                  const ByteSink& sink) const {
-  if (frame.type == sip::FrameType::kPing) write_message(to_byte_view(sip::kCrlf), sink);
-  on_frame(frame);
 }
 
 }  // namespace sigedge::listener

@@ -10,8 +10,8 @@ namespace sigedge::listener {
 
 enum class ClientTransport : std::uint8_t { kTls, kWebSocket };
 
-// Converts between a client's plaintext and SIP messages, and answers its keepalives. It performs
-// no I/O, and holds no buffer between messages.
+// Converts between a client's plaintext and SIP messages. It performs no I/O, and
+// holds no buffer between messages.
 class MessageStream {
  public:
   using FrameCallback = std::function<void(const sip::Frame&)>;
@@ -37,9 +37,7 @@ class MessageStream {
   };
 
   Result<> process_upgrade(ByteView input, const FrameCallback& on_frame, const ByteSink& sink);
-  Result<> process_sip_stream(ByteView input, const FrameCallback& on_frame, const ByteSink& sink);
-  void deliver_frame(const sip::Frame& frame, const FrameCallback& on_frame,
-                     const ByteSink& sink) const;
+  Result<> process_sip_stream(ByteView input, const FrameCallback& on_frame);
 
   std::variant<sip::StreamFramer, Upgrade, WebSocketFramer> state_;
 };

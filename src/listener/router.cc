@@ -42,6 +42,15 @@ Router::Attachment* Router::Client::find_attachment(const EndpointId& endpoint) 
   return attachment == attachments.end() ? nullptr : &*attachment;
 }
 
+void Router::Endpoint::remove_standby(ConnectionId standby_connection) {
+  std::erase_if(standbys,
+                [&](const Standby& standby) { return standby.connection == standby_connection; });
+}
+
+void Router::Endpoint::demote_connection() {
+  if (connection != 0) standbys.push_back({std::exchange(connection, 0), attached_at});
+}
+
 Router::Router(RouterOptions options, RandomSource& random, service::MetricsRegistry& metrics,
                TrunkOutput& trunk_output, RouterOutput& output)
     : options_(std::move(options)),
@@ -99,12 +108,18 @@ void Router::remove_client(ConnectionId connection) {
   if (client.empty()) return;
   for (const Attachment& attachment : client.mapped().attachments) {
     const auto entry = endpoints_.find(attachment.endpoint);
-    if (entry == endpoints_.end() || entry->second.connection != connection) continue;
+    if (entry == endpoints_.end()) continue;
     Endpoint& endpoint = entry->second;
-    endpoint.connection = 0;
-    for (const ConnectionId requester :
-         endpoint.session ? endpoint.session->list_requesters() : std::vector<ConnectionId>()) {
-      if (clients_.contains(requester)) endpoint.connection = requester;
+    if (endpoint.connection == connection) {
+      endpoint.connection = 0;
+      // The response to a standby's request must not wait for a search.
+      for (const ConnectionId requester :
+           endpoint.session ? endpoint.session->list_requesters() : std::vector<ConnectionId>()) {
+        if (clients_.contains(requester)) endpoint.connection = requester;
+      }
+      endpoint.remove_standby(endpoint.connection);
+    } else {
+      endpoint.remove_standby(connection);
     }
     update_endpoint(attachment.endpoint);
   }
@@ -194,8 +209,19 @@ bool Router::deliver_message(const EndpointId& id, ByteView message) {
 }
 
 void Router::detach_endpoint(const EndpointId& endpoint) {
-  endpoints_.at(endpoint).connection = 0;
-  changed_endpoints_.push_back(endpoint);
+  endpoints_.at(endpoint).demote_connection();
+}
+
+std::optional<ClusterTime> Router::find_standby_time(const EndpointId& endpoint) const {
+  const auto entry = endpoints_.find(endpoint);
+  if (entry == endpoints_.end() || entry->second.standbys.empty()) return std::nullopt;
+  return entry->second.standbys.back().attached_at;
+}
+
+void Router::promote_standby(const EndpointId& endpoint) {
+  const ConnectionId connection = endpoints_.at(endpoint).standbys.back().connection;
+  Client& client = clients_.at(connection);
+  attach_endpoint(connection, client, *client.find_attachment(endpoint), /*renews_location=*/true);
 }
 
 std::optional<std::uint64_t> Router::send_to_gateway(const EndpointId& endpoint, Bytes message,
@@ -313,7 +339,8 @@ Result<Router::Attachment*, sip::Status> Router::select_for_message(
   if (client.info.credential.has_certificate()) {
     return instance ? add_attachment(client, *instance) : &client.attachments.back();
   }
-  // In order: the dialog's or transaction's own, that of the sender's address, and any.
+  // In order: the dialog's or transaction's own, that of the sender's address, that of its
+  // credentials, and any.
   const std::string sender = get_address_of_record(
       message, message.is_request() ? sip::HeaderType::kFrom : sip::HeaderType::kTo);
   // A callee's messages have the address that was called, which may be another user's.
@@ -322,7 +349,8 @@ Result<Router::Attachment*, sip::Status> Router::select_for_message(
   }
   const auto rank_attachment = [&](const Attachment& attachment) {
     return std::tuple(attachment.accepted_at.has_value(), attachment.instance == instance,
-                      attachment.address_of_record == sender);
+                      attachment.address_of_record == sender,
+                      has_credentials_of(message, attachment.address_of_record));
   };
   const auto best = std::ranges::max_element(client.attachments, {}, rank_attachment);
   if (best == client.attachments.end() || !best->accepted_at) return kRegistrationRequired;
@@ -346,8 +374,13 @@ Result<Router::Attachment*, sip::Status> Router::add_attachment(Client& client,
 Router::Endpoint& Router::attach_endpoint(ConnectionId connection, const Client& client,
                                           const Attachment& attachment, bool renews_location) {
   Endpoint& endpoint = endpoints_[attachment.endpoint];
-  const bool is_new = std::exchange(endpoint.connection, connection) != connection;
-  if (!is_new && !renews_location) return endpoint;
+  if (endpoint.connection != connection) {
+    endpoint.remove_standby(connection);
+    endpoint.demote_connection();
+    endpoint.connection = connection;
+  } else if (!renews_location) {
+    return endpoint;
+  }
   const Credential& credential = client.info.credential;
   endpoint.attached_at = *link_.get_cluster_time(now_);
   if (credential.has_certificate()) {
@@ -412,7 +445,7 @@ void Router::update_endpoint(const EndpointId& id) {
     if (deadline != kNoDeadline) deadlines_.emplace(deadline, id);
   }
   if (deadline != kNoDeadline) return;
-  if (endpoint.connection == 0) {
+  if (endpoint.connection == 0 && endpoint.standbys.empty()) {
     endpoints_.erase(entry);
   } else if (endpoint.session && !endpoint.session->has_private_call()) {
     endpoint.session.reset();

@@ -39,7 +39,9 @@ struct RouterOptions {
 
 // Decides which endpoint each SIP message of a connection belongs to, and whether its client may
 // send it. A connection has one endpoint for each instance that it registers, and an endpoint's
-// requests go to the latest connection that has used it. It performs no I/O and reads no clock.
+// requests go to the latest connection that has used it. The earlier ones are its standbys, of
+// which a gateway promotes one if no listener has the endpoint. It performs no I/O and reads no
+// clock.
 class Router final : private EndpointHost, private SessionOutput {
  public:
   struct EndpointSummary {
@@ -104,9 +106,17 @@ class Router final : private EndpointHost, private SessionOutput {
     std::uint32_t connection_tag = 0;
     std::vector<Attachment> attachments;  // The latest to register is last.
   };
-  struct Endpoint {
-    ConnectionId connection = 0;  // 0 while only `session` needs the entry.
+  struct Standby {
+    ConnectionId connection = 0;
     ClusterTime attached_at;
+  };
+  struct Endpoint {
+    void remove_standby(ConnectionId standby_connection);
+    void demote_connection();
+
+    ConnectionId connection = 0;  // 0 while only `session` or `standbys` needs the entry.
+    ClusterTime attached_at;
+    std::vector<Standby> standbys;  // The latest is last.
     SenderInfo sender;
     std::unique_ptr<EndpointSession> session;
     MonotonicTime deadline = kNoDeadline;  // As in `deadlines_`.
@@ -117,6 +127,9 @@ class Router final : private EndpointHost, private SessionOutput {
       const EndpointId& endpoint) const override;
   bool deliver_message(const EndpointId& id, ByteView message) override;
   void detach_endpoint(const EndpointId& endpoint) override;
+  [[nodiscard]] std::optional<ClusterTime> find_standby_time(
+      const EndpointId& endpoint) const override;
+  void promote_standby(const EndpointId& endpoint) override;
   std::optional<std::uint64_t> send_to_gateway(const EndpointId& endpoint, Bytes message,
                                                const SendOptions& options) override;
   void send_to_client(const EndpointId& endpoint, ConnectionId requester,

@@ -22,7 +22,9 @@ RouterOptions make_router_options(const ListenerConfig& config, std::size_t work
 Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
                std::vector<net::FileDescriptor> sockets, service::Node& node,
                control::PhoneDiagnostics& diagnostics)
-    : trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
+    : node_name_(config.node.name),
+      tls_context_(node.get_tls_context()),
+      trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
       server_(loop, config, std::move(sockets), router_, node.get_metrics(), diagnostics),
       router_(make_router_options(config, index), get_system_random(), node.get_metrics(), *this,
               server_),
@@ -74,7 +76,7 @@ proxy::TrunkCallbacks Worker::make_trunk_callbacks() {
 void Worker::handle_tick() {
   const MonotonicTime now = net::read_monotonic_time();
   router_.handle_tick(now);
-  server_.handle_tick(now);
+  server_.handle_tick(now, tls_context_->is_excluded(node_name_));
   trunks_.remove_unlisted_connections();
   const GatewayLink& link = router_.get_link();
   trunk_count_.set_value(link.count_live_trunks());

@@ -44,6 +44,8 @@ class Worker final : private TrunkOutput {
   proxy::TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
 
+  std::string node_name_;
+  std::shared_ptr<const net::TlsContext> tls_context_;
   proxy::TrunkConnector trunks_;
   ConnectionServer server_;
   Router router_;

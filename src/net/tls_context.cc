@@ -142,6 +142,10 @@ Result<std::shared_ptr<TlsContext>> TlsContext::Credentials::create_context(
   return context;
 }
 
+bool TlsContext::is_excluded(const std::string& name) const {
+  return get_credentials()->excluded_names.contains(name);
+}
+
 void TlsContext::exclude_nodes(std::set<std::string> names) {
   const std::lock_guard lock(mutex_);
   auto credentials = std::make_shared<Credentials>(*credentials_);

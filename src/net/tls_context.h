@@ -42,6 +42,7 @@ class TlsContext {
 
   // Rejects every node certificate that has one of `names`, also after reload().
   void exclude_nodes(std::set<std::string> names);
+  [[nodiscard]] bool is_excluded(const std::string& name) const;
 
   // A channel to the node `name` at `alias` then connects to `address`.
   void set_peer_address(std::string name, const SocketAddress& alias, const SocketAddress& address);

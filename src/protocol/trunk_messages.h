@@ -144,7 +144,8 @@ struct PresenceReport {
   // In the answer to a PresenceQuery.
   std::optional<ClusterTime> flow_created_at;
   std::optional<std::uint32_t> certificate_tag;
-  // From a listener that lacks the endpoint: where its directory says that it is.
+  // From a listener that lacks the endpoint: where its directory says that it is. In the answer to
+  // a PresenceQuery: itself, if it has a standby, whose time is then in `flow_created_at`.
   std::optional<ProxyId> holder;
 };
 

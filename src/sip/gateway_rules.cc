@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/identity.h"
 #include "protocol/listener_endpoint.h"
 #include "sip/binding_owner.h"
 #include "sip/call_alias.h"
@@ -46,6 +47,22 @@ std::optional<TokenContent> read_uri_token(const KeyRing& key_ring, const std::o
   // The sender is authenticated, so a token that names it in the clear needs no verification.
   const auto named_endpoint = decode_endpoint_token(token);
   return named_endpoint ? TokenContent{*named_endpoint} : verify_token(key_ring, token);
+}
+
+// Only a core that knows this header removes it, so it never has a private identity. The core
+// compares `user-hash` with the user whose password it has checked. Its salt is the credentials,
+// which name that user anyway to whoever gets them.
+std::string make_registered_identity(const Message& message, std::string_view identity_uri) {
+  constexpr std::string_view kAnonymousAddress = "<sip:anonymous@anonymous.invalid>";
+  if (message.method == "REGISTER") return std::string(kAnonymousAddress);
+  std::string value = is_privacy_requested(message) ? std::string(kAnonymousAddress)
+                                                    : fmt::format("<{}>", identity_uri);
+  if (const Header* credentials = message.find_header("Proxy-Authorization")) {
+    value +=
+        ";user-hash=" + encode_hex(compute_sha256({to_byte_view(fmt::format(
+                            "{} {}", credentials->value, canonicalize_identity(identity_uri)))}));
+  }
+  return value;
 }
 
 // Lets a registrar order a device's requests, whatever order its nodes execute them in.
@@ -152,11 +169,8 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   if (has_certificate) {
     editor.add_header(HeaderType::kAssertedIdentity, {"<", identity_uri, ">"});
   } else {
-    // Only a core that knows this header removes it, so it never has a private identity.
-    const bool is_withheld = message.method == "REGISTER" || is_privacy_requested(message);
-    constexpr std::string_view kAnonymousUri = "sip:anonymous@anonymous.invalid";
     editor.add_header(HeaderType::kRegisteredIdentity,
-                      {"<", is_withheld ? kAnonymousUri : identity_uri, ">"});
+                      {make_registered_identity(message, identity_uri)});
   }
   if (flow.phone_address && needs_phone_address(text)) {
     editor.add_header(HeaderType::kPhoneAddress, {to_string(*flow.phone_address)});

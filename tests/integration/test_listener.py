@@ -7,6 +7,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 
 import pytest
 
@@ -232,17 +233,36 @@ def test_users_that_share_a_ticket_have_separate_endpoints(cluster, core, make_c
         send_downlink(first, core, first_binding)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a SIP message moves an endpoint")
-def test_first_connection_is_reachable_after_the_second_has_closed(cluster, core, make_client):
+@pytest.mark.parametrize("listener_index", [0, 1])
+def test_first_connection_is_reachable_after_the_second_has_closed(
+    cluster, core, make_client, listener_index
+):
     client = make_client().connect(cluster.listeners[0])
     binding = register_client(client, core)
-    with ListenerClient(client.context, client.user).connect(cluster.listeners[1]) as second:
-        register_client(second, core)
+    with ListenerClient(client.context, client.user) as second:
+        register_client(second.connect(cluster.listeners[listener_index]), core)
         send_downlink(second, core, binding)
         second.socket.unwrap()
-    client.exchange_keepalive()
     core.send_message(binding.make_request(core))
     client.receive_message(timeout_s=1)
+
+
+def test_connections_get_their_endpoint_back_from_latest_to_earliest(cluster, core, make_client):
+    """Eight connections on six workers, so that some share one."""
+    first = make_client()
+    with contextlib.ExitStack() as resources:
+        clients = []
+        for index in range(8):
+            clients.append(resources.enter_context(ListenerClient(first.context, first.user)))
+            binding = register_client(clients[-1].connect(cluster.listeners[index % 3]), core)
+            # A listener's cluster time orders the connections, and has an error of milliseconds.
+            time.sleep(0.1)
+        for index, client in enumerate(reversed(clients)):
+            send_downlink(client, core, binding, cluster.gateways[index % 2])
+            client.socket.unwrap()
+    request = binding.make_request(core)
+    core.send_message(request)
+    assert core.receive_final_message(request).status_code == 430
 
 
 @pytest.mark.parametrize("has_certificate", [False, True])

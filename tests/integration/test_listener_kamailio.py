@@ -1,5 +1,7 @@
 """Clients without a certificate, and the digest authentication of the shipped Kamailio."""
 
+from urllib.parse import unquote
+
 import pytest
 
 from harness.call_setup import run_core
@@ -8,7 +10,7 @@ from harness.listener_client import ListenerClient, make_tls_context, write_subs
 from harness.sip_dialog import ANONYMOUS_ADDRESS, run_scripted_phone
 
 OVERRIDES = {"listener.client_authentication": "core"}
-USERS = ["alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi", "ivan"]
+USERS = ["alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi", "ivan", "jürgen"]
 
 
 @pytest.fixture(scope="module")
@@ -122,17 +124,37 @@ def test_revoked_user_cannot_register_with_another_spelling(cluster, revoked_use
         assert client.request_response(request).status_code == 400
 
 
-@pytest.mark.parametrize("is_anonymous", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the core knows whose password it has checked"
-))])
-def test_revoked_user_cannot_send_on_the_connection_of_another(cluster, revoked_user, is_anonymous):
+@pytest.mark.parametrize("sender", [
+    f"<sip:grace@{DOMAIN}>", ANONYMOUS_ADDRESS, f"<sip:grace;x@{DOMAIN};user=phone>",
+    f"<sip:grace:x@{DOMAIN}>", f"<sip:heidi@{DOMAIN}>",
+])
+def test_revoked_user_cannot_send_on_the_connection_of_another(cluster, revoked_user, sender):
     with connect_client(cluster, "heidi") as client:
         client.register_contact()
         client.user, client.password = revoked_user, f"{revoked_user}-password"
-        sender = ANONYMOUS_ADDRESS if is_anonymous else f"<sip:{revoked_user}@{DOMAIN}>"
         request = client.make_request("MESSAGE", f"sip:nobody@{DOMAIN}")
         request = request.replace_text(f"From: <{client.uri}>", f"From: {sender}")
         assert client.request_response(request).status_code == 403
+
+
+@pytest.mark.parametrize("separator", [", ", ",\r\n\t "], ids=["plain", "folded"])
+def test_each_account_of_a_connection_sends_anonymous_requests(cluster, ports, separator):
+    users = ["alice", "j%C3%BCrgen"]
+    with connect_client(cluster, users[0]) as client, run_scripted_phone(cluster, ports) as peer:
+        for is_registered in (False, True):
+            for user in users:
+                client.user, client.password = unquote(user), f"{unquote(user)}-password"
+                client.uri = f"sip:{user}@{DOMAIN}"
+                if not is_registered:
+                    client.register_contact()
+                    continue
+                request = client.make_request("MESSAGE", peer.uri)
+                request = request.replace_text(f"From: <{client.uri}>", f"From: {ANONYMOUS_ADDRESS}")
+                client.send_message(request)
+                request = client.add_credentials(request, client.receive_final_message(request))
+                client.send_message(request.replace_text(", qop=", f"{separator}qop="))
+                peer.send_message(peer.receive_final_message(request).make_response())
+                assert client.receive_final_message(request).status_code == 200
 
 
 @pytest.mark.parametrize("has_certificate", [False, True])

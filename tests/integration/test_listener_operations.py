@@ -58,7 +58,6 @@ def test_listeners_are_no_proxies_and_can_be_added(cluster):
     wait_until(lambda: not cluster.nodes["listener:2"].is_ready(), "its trunks are closed")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a listener without trunks closes none")
 def test_excluded_listener_closes_its_connections(cluster):
     listener = cluster.listeners[0]
     with make_client(cluster).connect(listener) as client:
@@ -66,6 +65,24 @@ def test_excluded_listener_closes_its_connections(cluster):
         cluster.run_admin_command("exclude", listener.name)
         wait_until(lambda: not listener.is_ready(), "its trunks are closed")
         client.wait_for_close(timeout_s=2)
+
+
+def test_listener_without_gateways_answers_no_keepalive_and_then_closes(cluster):
+    listener, gateway = cluster.listeners[0], cluster.gateways[0]
+    with make_client(cluster).connect(listener) as client:
+        client.exchange_keepalive()
+        gateway.kill()
+        wait_until(lambda: not listener.is_ready(), "its trunks are closed")
+        with pytest.raises(TimeoutError):
+            client.exchange_keepalive(timeout_s=0.5)
+        gateway.restart()
+        client.socket.settimeout(30)
+        assert client.socket.recv(100) == b"\r\n"
+
+        killed_at = time.monotonic()
+        gateway.kill()
+        assert 9.9 < client.wait_for_close() - killed_at < 15
+    assert listener.get_metric("sigedge_listener_closed_connections_total", reason="no_gateway") == 1
 
 
 def test_drain_closes_connections_gradually_and_waits_for_a_transaction(cluster):

@@ -115,8 +115,8 @@ class ListenerClient:
     def send_message(self, message: SipMessage) -> None:
         self.send_bytes(message.data)
 
-    def exchange_keepalive(self) -> None:
-        self.socket.settimeout(30)
+    def exchange_keepalive(self, timeout_s: float = 30) -> None:
+        self.socket.settimeout(timeout_s)
         self.send_bytes(b"\r\n\r\n")
         assert (self._read_bytes(2) if self.transport == "tls" else self.read_frame()[1]) == b"\r\n"
 

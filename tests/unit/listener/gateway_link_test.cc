@@ -58,12 +58,21 @@ class GatewayLinkTest : public testing::Test, public TrunkOutput, public Endpoin
     ++delivery_count_;
     return true;
   }
-  void detach_endpoint(const EndpointId& /*endpoint*/) override { attached_at_.reset(); }
+  void detach_endpoint(const EndpointId& /*endpoint*/) override {
+    standby_time_ = std::exchange(attached_at_, std::nullopt);
+  }
+  std::optional<ClusterTime> find_standby_time(const EndpointId& /*endpoint*/) const override {
+    return standby_time_;
+  }
+  void promote_standby(const EndpointId& /*endpoint*/) override {
+    attached_at_ = std::exchange(standby_time_, std::nullopt);
+  }
 
   const EndpointId endpoint_ =
       make_listener_endpoint(EndpointKind::kCertificateClient, ByteArray<16>{1});
   SenderInfo sender_{.identity = "sip:a@b"};
   std::optional<ClusterTime> attached_at_;
+  std::optional<ClusterTime> standby_time_;
   int delivery_count_ = 0;
   std::vector<Bytes> sent_messages_;
   GatewayLink link_{{kOwnId, "a"}, get_system_random(), *this, *this};
