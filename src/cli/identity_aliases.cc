@@ -1,7 +1,9 @@
 #include "cli/identity_aliases.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <openssl/asn1.h>
 
 #include <algorithm>
 
@@ -61,12 +63,34 @@ std::size_t count_uri_schemes(std::string_view text) {
 }
 
 bool has_surrounding_delimiter(std::string_view text) {
-  // The escapes are a no-break space and typographic quotes.
-  constexpr std::array kDelimiters = {" ", "\"",     "'",      "`",      "<",      ">",
-                                      ",", "\u00a0", "\u2018", "\u2019", "\u201c", "\u201d"};
+  // The escapes are two spaces and typographic quotes.
+  constexpr std::array kDelimiters = {" ",      "\"",     "'",      "`",      "<",
+                                      ">",      ",",      "\u00a0", "\u2018", "\u2019",
+                                      "\u201c", "\u201d", "\u3000"};
   return std::ranges::any_of(kDelimiters, [&](std::string_view delimiter) {
     return text.starts_with(delimiter) || text.ends_with(delimiter);
   });
+}
+
+// Whether `text` is UTF-8 without the invisible characters that copying from a document adds.
+bool is_visible_utf8(ByteView text) {
+  constexpr std::array<std::pair<unsigned long, unsigned long>, 6> kInvisibleRanges = {
+      {{0x80, 0xa0},
+       {0xad, 0xad},
+       {0x2000, 0x200f},
+       {0x2028, 0x202f},
+       {0x205f, 0x206f},
+       {0xfeff, 0xfeff}}};
+  while (!text.empty()) {
+    unsigned long code_point = 0;
+    const int size = UTF8_getc(text.data(), static_cast<int>(text.size()), &code_point);
+    const auto has_code_point = [&](const auto& range) {
+      return range.first <= code_point && code_point <= range.second;
+    };
+    if (size <= 0 || std::ranges::any_of(kInvisibleRanges, has_code_point)) return false;
+    text = text.subspan(size);
+  }
+  return true;
 }
 
 // Returns whether `text` is [USER@]HOST[:PORT], with any parameters and headers.
@@ -74,8 +98,9 @@ bool is_sip_address(std::string_view text) {
   const std::string_view user = text.substr(0, text.find('@') + 1);
   text.remove_prefix(user.size());
   const std::string_view host = text.substr(0, text.find_first_of(";?"));
-  return user.find_first_of(" \"<>") == std::string_view::npos && !host.empty() &&
-         !host.ends_with('.') && !host.ends_with(':') && is_alphanumeric_except(host, "-._[]:") &&
+  return user != "@" && user != "*@" && user.find_first_of(" \"<>") == std::string_view::npos &&
+         !host.empty() && !host.ends_with('.') && !host.ends_with(':') &&
+         is_alphanumeric_except(host, "-._[]:") &&
          is_alphanumeric_except(text, "-_.!~*'()%[]/:&+$;=?");
 }
 
@@ -151,6 +176,12 @@ Result<std::set<std::string>> list_identity_aliases(const std::set<std::string>&
         "or other text; give an unusual identity as <URI>",
         quote_text(text));
   }
+  if (!text.ends_with('>') && !is_visible_utf8(to_byte_view(text))) {
+    return make_error(
+        "identity is \"{}\", expected UTF-8 without invisible characters; if the certificate has "
+        "these bytes, give it as <IDENTITY>",
+        absl::CHexEscape(text));
+  }
 
   std::vector<std::string> variants = list_scheme_variants(address);
   variants.push_back(text);  // A common name can contain angle brackets.
@@ -183,9 +214,9 @@ std::string describe_revocation(cluster::AdminConnection& admin,
   };
   for (const std::string& alias : aliases) {
     if (revocations.is_blocked(alias)) blocked_aliases.insert(alias);
-    const IdentityRevocations known = revocations.find_identity(alias);
-    for (const auto& [serial, expires_at] : known.serials) {
-      if (expires_at > net::read_wall_time()) serials.insert(serial);
+    for (const RevocationEntry& entry : revocations.list_entries(make_identity_digest(alias))) {
+      if (!entry.serial.empty() && ClusterTime(entry.expiry_s * 1s) > net::read_wall_time())
+        serials.emplace(entry.serial);
     }
   }
   if (blocked_aliases == aliases) return "is revoked";

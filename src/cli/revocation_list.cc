@@ -52,7 +52,8 @@ bool is_unambiguous_identity(const std::string& text) {
     return absl::ascii_isalnum(character) || !absl::ascii_isascii(character) ||
            std::strchr("._-", character) != nullptr;
   };
-  if (text.ends_with('>')) return true;
+  if (text.find("serial=") != std::string::npos) return false;
+  if (text.ends_with('>')) return std::ranges::count(text, '<') == 1;
   if (text.empty() || text.find(',') != std::string::npos) return false;
   if (has_phone_uri_scheme(text) || text.starts_with('+') || text.find('@') != std::string::npos)
     return true;

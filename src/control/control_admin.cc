@@ -513,8 +513,9 @@ Result<> ControlAdmin::delete_legacy_records() {
 
 Result<> ControlAdmin::check_written_changes() const {
   for (const auto& [identity, serial, revoked_until, expires_at] : state_->written_changes) {
-    const IdentityRevocations known = state_->records.get_revocations().find_identity(identity);
-    const bool is_revoked = serial.empty() ? known.is_blocked() : known.serials.contains(serial);
+    const Revocations& known = state_->records.get_revocations();
+    const bool is_revoked = serial.empty() ? known.is_blocked(identity)
+                                           : known.is_certificate_revoked(identity, serial);
     if (is_revoked == (revoked_until == ClusterTime::max())) continue;
     return make_error("a concurrent command has {} {}; repeat this command to override it",
                       is_revoked ? "revoked" : "restored", quote_text(identity));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/byte_io.h"
-#include "crypto/hash.h"
 #include "protocol/identity.h"
 
 namespace sigedge {
@@ -12,11 +10,14 @@ namespace {
 constexpr std::string_view kBatchLabel = "sigedge revocations 1";
 
 RevocationEntry decode_entry(ByteReader& reader) {
-  return {.identity = reader.read_array<sizeof(IdentityDigest)>(),
+  const IdentityDigest identity = reader.read_array<sizeof(IdentityDigest)>();
+  const std::uint32_t certificate_tag = reader.read_u32();
+  return {.identity = identity,
           .serial = to_string_view(reader.read_bytes(reader.read_u8())),
           .version = reader.read_u64(),
           .revoked_until = ClusterTime(Duration(reader.read_u64())),
-          .expiry_s = reader.read_u32()};
+          .expiry_s = reader.read_u32(),
+          .certificate_tag = certificate_tag};
 }
 
 }  // namespace
@@ -24,6 +25,14 @@ RevocationEntry decode_entry(ByteReader& reader) {
 IdentityDigest make_identity_digest(std::string_view identity) {
   return copy_prefix<sizeof(IdentityDigest)>(
       compute_sha256({to_byte_view(canonicalize_identity(identity))}));
+}
+
+ByteArray<16> make_entry_prefix(const IdentityDigest& identity, std::uint32_t certificate_tag) {
+  ByteArray<16> prefix;
+  ByteWriter writer(prefix);
+  writer.write_bytes(identity);
+  writer.write_u32(certificate_tag);
+  return prefix;
 }
 
 void join_entries(std::vector<RevocationEntry>& entries) {
@@ -47,7 +56,7 @@ std::string RevocationBatch::encode(std::uint8_t bucket_index,
   writer.write_u8(bucket_index);
   writer.write_u32(horizon_s);
   for (const RevocationEntry& entry : entries) {
-    writer.write_bytes(entry.identity);
+    writer.write_bytes(make_entry_prefix(entry.identity, entry.certificate_tag));
     writer.write_u8(entry.serial.size());
     writer.write_bytes(to_byte_view(entry.serial));
     writer.write_u64(entry.version);
@@ -104,7 +113,7 @@ bool RevocationBatch::covers(const RevocationBatch& other) const {
   return other.horizon_s <= horizon_s && std::ranges::all_of(other.offsets_, [&](auto offset) {
            const RevocationEntry entry = other.read_entry(offset);
            std::vector<RevocationEntry> own_entries;
-           append_entries(entry.identity, own_entries);
+           append_entries(make_entry_prefix(entry.identity, entry.certificate_tag), own_entries);
            return entry.expiry_s <= horizon_s ||
                   std::ranges::any_of(own_entries, [&](const RevocationEntry& own) {
                     return own.serial == entry.serial && own.get_rank() >= entry.get_rank() &&

@@ -2,18 +2,19 @@
 //
 //   batch   "sigedge revocations 1", u8 bucket, u32 horizon, entries in key order, 64 bytes of
 //           signature
-//   entry   12 bytes of identity hash, u8 size and serial number, u64 version, u64 revoked_until,
-//           u32 expiry
+//   entry   12 bytes of identity hash, u32 certificate tag, u8 size and serial number, u64 version,
+//           u64 revoked_until, u32 expiry
 //
 // Expiry and horizon are Unix times in seconds. A batch omits what expired up to its horizon.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <tuple>
 
-#include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "crypto/certificate_tag.h"
 
 namespace sigedge {
 
@@ -29,10 +30,20 @@ struct RevocationEntry {
   // ClusterTime::max() revokes. Any other time restores, except an identity's earlier flows.
   ClusterTime revoked_until = ClusterTime::max();
   std::uint32_t expiry_s = UINT32_MAX;  // Of the certificate, if it is known.
+  std::uint32_t certificate_tag = serial.empty() ? 0 : make_certificate_tag(serial);
 
-  [[nodiscard]] auto get_key() const { return std::tie(identity, serial); }
+  [[nodiscard]] auto get_key() const { return std::tie(identity, certificate_tag, serial); }
   [[nodiscard]] auto get_rank() const { return std::tie(version, revoked_until); }
+  // The arguments are as in Revocations::is_revoked().
+  [[nodiscard]] bool matches_flow(std::optional<ClusterTime> created_at,
+                                  std::optional<std::uint32_t> tag) const {
+    if (!serial.empty()) return tag == 0U || tag == certificate_tag;
+    return revoked_until == ClusterTime::max() || (created_at && *created_at < revoked_until);
+  }
 };
+
+// Returns how the encoding of an entry with these fields starts.
+ByteArray<16> make_entry_prefix(const IdentityDigest& identity, std::uint32_t certificate_tag);
 
 // Sorts `entries`, and keeps the highest rank and the latest expiry of each key.
 void join_entries(std::vector<RevocationEntry>& entries);
@@ -49,7 +60,7 @@ class RevocationBatch {
   static Result<std::shared_ptr<const RevocationBatch>> parse(std::string bytes, std::uint64_t id,
                                                               bool has_signature);
 
-  // Appends the entries whose identity hash starts with `prefix`. They refer to this batch.
+  // Appends the entries whose encoding starts with `prefix`. They refer to this batch.
   void append_entries(ByteView prefix, std::vector<RevocationEntry>& entries) const;
   // Whether `other` adds nothing to this batch. This is a partial order.
   [[nodiscard]] bool covers(const RevocationBatch& other) const;

@@ -2,35 +2,36 @@
 
 #include <algorithm>
 
-#include "protocol/revocation_batch.h"
-
 namespace sigedge {
 
-bool IdentityRevocations::is_revoked(std::optional<ClusterTime> flow_created_at,
-                                     std::optional<std::uint32_t> certificate_tag) const {
-  return is_blocked() || (flow_created_at && *flow_created_at < revoked_until) ||
-         std::ranges::any_of(serials, [&](const auto& serial) {
-           return certificate_tag == 0U || certificate_tag == make_certificate_tag(serial.first);
-         });
+bool Revocations::is_revoked(std::string_view identity, std::optional<ClusterTime> flow_created_at,
+                             std::optional<std::uint32_t> certificate_tag) const {
+  if (digest == 0) return false;
+  const auto has_match = [&](ByteView prefix) {
+    return std::ranges::any_of(list_entries(prefix), [&](const RevocationEntry& entry) {
+      return entry.matches_flow(flow_created_at, certificate_tag);
+    });
+  };
+  const IdentityDigest hash = make_identity_digest(identity);
+  if (certificate_tag == 0U) return has_match(hash);
+  return has_match(make_entry_prefix(hash, 0)) ||
+         (certificate_tag && has_match(make_entry_prefix(hash, *certificate_tag)));
 }
 
-IdentityRevocations Revocations::find_identity(std::string_view identity) const {
-  return digest == 0 ? IdentityRevocations() : find_identity_digest(make_identity_digest(identity));
+bool Revocations::is_certificate_revoked(std::string_view identity, std::string_view serial) const {
+  const auto prefix =
+      make_entry_prefix(make_identity_digest(identity), make_certificate_tag(serial));
+  return std::ranges::count(list_entries(prefix), serial, &RevocationEntry::serial) != 0;
 }
 
-IdentityRevocations Revocations::find_identity_digest(ByteView prefix) const {
+std::vector<RevocationEntry> Revocations::list_entries(ByteView prefix) const {
   std::vector<RevocationEntry> entries;
   for (const auto& batch : buckets[prefix[0]]) batch->append_entries(prefix, entries);
   join_entries(entries);
-  IdentityRevocations revocations;
-  for (const RevocationEntry& entry : entries) {
-    if (entry.serial.empty()) {
-      revocations.revoked_until = entry.revoked_until;
-    } else if (entry.revoked_until == ClusterTime::max()) {
-      revocations.serials.emplace(entry.serial, std::chrono::seconds(entry.expiry_s));
-    }
-  }
-  return revocations;
+  std::erase_if(entries, [](const RevocationEntry& entry) {
+    return !entry.serial.empty() && entry.revoked_until != ClusterTime::max();
+  });
+  return entries;
 }
 
 bool Revocations::is_in_crl(std::uint32_t certificate_tag, std::uint32_t issuer_tag) const {

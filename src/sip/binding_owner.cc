@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/byte_io.h"
@@ -23,25 +24,28 @@ std::optional<Integer> consume_field(std::string_view& text) {
   return error == std::errc() ? std::optional(value) : std::nullopt;
 }
 
-struct OwnerRevocations {
-  IdentityRevocations revocations;
-  std::optional<ClusterTime> flow_created_at;
-  std::optional<std::uint32_t> certificate_tag;
-};
-
-OwnerRevocations find_owner_revocations(const Uri& route, const Revocations& revocations) {
+// With `needs_blocked_identity`, it ignores the owner's flow and certificate.
+bool is_owner_revoked(const Uri& route, const Revocations& revocations,
+                      bool needs_blocked_identity) {
   const auto abbreviated_owner = find_parameter(route.parameters, "owner-hash");
   std::string_view text =
       abbreviated_owner ? abbreviated_owner->value : get_parameter_value(route.parameters, "owner");
   const auto tick_count = consume_field<Duration::rep>(text);
-  const auto certificate_tag = consume_field<std::uint32_t>(text);
-  if (!tick_count) return {};
+  auto certificate_tag = consume_field<std::uint32_t>(text);
+  if (!tick_count) return false;
+  std::optional flow_created_at = ClusterTime(Duration(*tick_count));
+  if (needs_blocked_identity) {
+    flow_created_at.reset();
+    certificate_tag.reset();
+  }
+  if (!abbreviated_owner)
+    return revocations.is_revoked(unescape_uri_text(text), flow_created_at, certificate_tag);
   ByteArray<8> hash_prefix{};
-  if (abbreviated_owner)
-    ByteWriter(hash_prefix).write_u64(consume_field<std::uint64_t>(text).value_or(0));
-  return {abbreviated_owner ? revocations.find_identity_digest(hash_prefix)
-                            : revocations.find_identity(unescape_uri_text(text)),
-          ClusterTime(Duration(*tick_count)), certificate_tag};
+  ByteWriter(hash_prefix).write_u64(consume_field<std::uint64_t>(text).value_or(0));
+  return std::ranges::any_of(revocations.list_entries(hash_prefix),
+                             [&](const RevocationEntry& entry) {
+                               return entry.matches_flow(flow_created_at, certificate_tag);
+                             });
 }
 
 }  // namespace
@@ -69,20 +73,19 @@ std::string make_path(std::string_view uri, const BindingOwner& owner) {
 bool is_binding_route(const Uri& route) { return find_uri_parameter(route, "ob").has_value(); }
 
 bool has_revoked_owner(const Uri& route, const Revocations& revocations) {
-  const OwnerRevocations owner = find_owner_revocations(route, revocations);
-  return owner.revocations.is_revoked(owner.flow_created_at, owner.certificate_tag);
+  return is_owner_revoked(route, revocations, /*needs_blocked_identity=*/false);
 }
 
 bool has_blocked_owner(const Uri& route, const Revocations& revocations) {
-  return find_owner_revocations(route, revocations).revocations.is_blocked();
+  return is_owner_revoked(route, revocations, /*needs_blocked_identity=*/true);
 }
 
 std::string make_revoked_certificates_header(std::string_view identity,
                                              const Revocations& revocations) {
   std::string header = "Sigedge-Revoked-Certificates: 0";  // Tag 0 can be any certificate's.
-  const IdentityRevocations known = revocations.find_identity(identity);
-  for (const auto& [serial, expires_at] : known.serials)
-    header += fmt::format(",{:x}", make_certificate_tag(serial));
+  for (const RevocationEntry& entry : revocations.list_entries(make_identity_digest(identity))) {
+    if (!entry.serial.empty()) header += fmt::format(",{:x}", entry.certificate_tag);
+  }
   return header + "\r\n";
 }
 

@@ -23,18 +23,19 @@ def issue_phone(cluster, identity, *flags):
 
 def test_file_revokes_identities_and_certificates(shared_cluster, tmp_path):
     cluster = shared_cluster
-    identities = ["sip:alice@example.test", "Desk 7", "0015651A2B3C", "tel:+15550100"]
+    identities = ["sip:alice@example.test", "Desk 7", "0015651A2B3C", "tel:+15550100", "jörg"]
     config_paths = [issue_phone(cluster, identity)[0] for identity in identities]
     config_path, certificate = issue_phone(cluster, "Desk 8")
     lines = [
         "\ufeff# Stolen on Monday", "  <sip:alice@Example.test> ", "", "\ufeff<Desk 7>",
-        "<0015651A2B3C>", "15550100", "+1 555 0100",
+        "<0015651A2B3C>", "15550100", "+1 555 0100", "jörg",
         f"<Desk 8>\tSerial={certificate.serial_number:x} expires={certificate.not_valid_after:%F}",
         *(f"sip:user{index}@example.test" for index in range(40_000)),
+        *(f"<Desk 8> serial={index:x}" for index in range(1, 20_001)),
     ]
     path = tmp_path / "phones.txt"
     path.write_bytes("\r\n".join(lines).encode())
-    assert "40006 entries" in cluster.run_admin_command("flow", "revoke", "--file", path).stdout
+    assert "60007 entries" in cluster.run_admin_command("flow", "revoke", "--file", path).stdout
     config_paths += [config_path, issue_phone(cluster, "sip:user39999@example.test")[0]]
     for config_path in config_paths:
         assert_denied(config_path)
@@ -57,11 +58,15 @@ def test_file_revokes_identities_and_certificates(shared_cluster, tmp_path):
         ("bob,5E1A", "expected IDENTITY"),
         ("5E1A07C3", "tls.phone_crl"),
         ("serial=5E1A07C3", "tls.phone_crl"),
+        ("sip:bob@example.test;serial=5E", "expected IDENTITY"),
+        ("Bob <bob@example.test>, Dave <dave@example.test>", "expected IDENTITY"),
+        *((line, "expected one URI") for line in ("sip:*@example.test", "@example.test")),
+        *((line, "invisible") for line in ("bob\u200b", "sip:bob\u202c@example.test", "j\udcf6rg")),
     ],
 )
 def test_malformed_line_changes_nothing(shared_cluster, tmp_path, line, cause):
     path = tmp_path / "phones.txt"
-    path.write_text(f"carol\n\n{line}\n")
+    path.write_text(f"carol\n\n{line}\n", errors="surrogateescape")
     digest = shared_cluster.proxies[0].get_metric(DIGEST_METRIC)
     result = shared_cluster.run_admin_command("flow", "revoke", "--file", path, expected_status=1)
     assert f"{path}: line 3: " in result.stderr and cause in result.stderr

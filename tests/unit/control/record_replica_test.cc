@@ -21,6 +21,14 @@ RevocationEntry make_entry(std::string_view identity, std::uint64_t version,
   return {make_identity_digest(identity), serial, version, revoked_until, expiry_s};
 }
 
+std::set<std::string_view> list_serials(const Revocations& revocations, std::string_view identity) {
+  std::set<std::string_view> serials;
+  for (const RevocationEntry& entry : revocations.list_entries(make_identity_digest(identity))) {
+    if (!entry.serial.empty()) serials.insert(entry.serial);
+  }
+  return serials;
+}
+
 class RecordReplicaTest : public testing::Test {
  protected:
   struct Node {
@@ -102,8 +110,9 @@ TEST_F(RecordReplicaTest, RandomConcurrentChangesMergeInAnyOrder) {
         ASSERT_THAT(reader.records.merge_value("", batch), Succeeds());
       digests.insert(reader.records.get_digest());
       for (const auto& [key, is_revoked] : expected) {
-        const IdentityRevocations known = reader.revocations.find_identity(key.first);
-        ASSERT_EQ(key.second.empty() ? known.is_blocked() : known.serials.contains(key.second),
+        const auto& [identity, serial] = key;
+        ASSERT_EQ(serial.empty() ? reader.revocations.is_blocked(identity)
+                                 : reader.revocations.is_certificate_revoked(identity, serial),
                   is_revoked)
             << "seed " << seed;
       }
@@ -154,8 +163,7 @@ TEST_F(RecordReplicaTest, SerialEndsWithItsCertificateAndNoReplayBringsItBack) {
   EXPECT_TRUE(write_entries(a, {}, /*now_s=*/99).empty());
   write_entries(a, {}, /*now_s=*/100);
   EXPECT_FALSE(*a.records.merge_value("", old_batch));
-  EXPECT_THAT(a.revocations.find_identity("x").serials,
-              testing::ElementsAre(testing::Key("2"), testing::Key("3")));
+  EXPECT_THAT(list_serials(a.revocations, "x"), testing::ElementsAre("2", "3"));
 
   write_entries(a, {make_entry("x", 2, kRevoked, "4", 50)});
   EXPECT_TRUE(a.revocations.is_certificate_revoked("x", "4"));
@@ -240,9 +248,9 @@ TEST_F(RecordReplicaTest, RecordsOfEarlierReleasesKeepTheirEffectInBatches) {
   for (const auto& [name, record] : records) EXPECT_TRUE(*merge_named(a, name, record));
   const auto check_effect = [&] {
     EXPECT_TRUE(a.revocations.is_blocked("sips:a@example.org"));
-    EXPECT_EQ(a.revocations.find_identity("b").revoked_until, ClusterTime(5s));
-    EXPECT_THAT(a.revocations.find_identity("b").serials,
-                testing::ElementsAre(testing::Key("2"), testing::Key("3")));
+    EXPECT_TRUE(a.revocations.is_revoked("b", ClusterTime(5s - 1us)));
+    EXPECT_FALSE(a.revocations.is_revoked("b", ClusterTime(5s)));
+    EXPECT_THAT(list_serials(a.revocations, "b"), testing::ElementsAre("2", "3"));
   };
   check_effect();
   write_entries(a, {});
