@@ -24,7 +24,6 @@ std::string_view get_failure_domain(const StoreNode& store, const std::vector<St
 RecordReplica::RecordReplica(std::string name, const std::optional<PublicKey>& admin_public_key)
     : name_(std::move(name)),
       records_(admin_public_key),
-      answers_{name_},
       next_id_(std::hash<std::string>()(name_)) {}
 
 Bytes RecordReplica::make_message(bool lists_ids, const std::vector<std::uint64_t>* peer_ids) {
@@ -77,28 +76,32 @@ std::optional<RecordReplica::Response> RecordReplica::handle_message(const Recor
   if (!reader.is_valid() || !std::ranges::is_sorted(peer_ids)) return std::nullopt;
 
   const bool is_equal = response.peer_digest == records_.get_digest();
-  if (is_equal || is_complete) {
-    add_answer(peer, (flags & kCurrentFlag) != 0);
-    if ((flags & kIntactFlag) != 0) intact_answers_.insert(peer.name);
-  }
+  if (is_equal || is_complete)
+    add_answer(peer, (flags & kCurrentFlag) != 0, (flags & kIntactFlag) != 0);
   response.message = make_message(!is_equal, (flags & kIdListFlag) != 0 ? &peer_ids : nullptr);
   return response;
 }
 
-void RecordReplica::add_answer(const RecordPeer& peer, bool is_peer_current) {
-  answers_.insert(peer.name);
-  if (is_peer_current) current_peers_[peer.name] = peer.role;
+void RecordReplica::add_answer(const RecordPeer& peer, bool is_peer_current, bool is_peer_intact) {
+  Answer& answer = answers_[peer.name];
+  answer = {peer.role, answer.is_current || is_peer_current, answer.is_intact || is_peer_intact};
 }
 
-std::size_t RecordReplica::count_missing_domains(const std::vector<StoreNode>& stores,
-                                                 const std::set<std::string>& names) const {
+bool RecordReplica::has_lost_revocation() const {
+  return records_.lacks_latest_revocation() &&
+         std::ranges::none_of(answers_, [](const auto& entry) { return entry.second.is_current; });
+}
+
+std::size_t RecordReplica::count_silent_domains(const std::vector<StoreNode>& stores,
+                                                bool needs_intact_disk) const {
   std::set<std::string_view> domains;
   std::set<std::string_view> named_domains;
   for (const StoreNode& store : stores) {
     if (store.state == StoreState::kLost || records_.get_excluded_names().contains(store.name))
       continue;
     const std::string_view domain = *domains.insert(get_failure_domain(store, stores)).first;
-    if (names.contains(store.name)) named_domains.insert(domain);
+    if (has_answer(store.name) && (!needs_intact_disk || answers_.at(store.name).is_intact))
+      named_domains.insert(domain);
   }
   return named_domains.empty() ? SIZE_MAX : domains.size() - named_domains.size();
 }
@@ -107,15 +110,16 @@ void RecordReplica::update_current(const std::vector<StoreNode>& stores, EtcdSta
   if (is_current_) return;
   const std::size_t silent_count =
       etcd_state == EtcdState::kAwaited ? SIZE_MAX : count_silent_domains(stores);
-  is_current_ = !records_.lacks_latest_revocation() &&
-                (silent_count == 0 || (etcd_state == EtcdState::kRead &&
-                                       count_missing_domains(stores, intact_answers_) <= 1));
-  for (const auto& [name, role] : current_peers_) {
-    if (records_.get_excluded_names().contains(name)) continue;
+  is_current_ =
+      !records_.lacks_latest_revocation() &&
+      (silent_count == 0 || (etcd_state == EtcdState::kRead &&
+                             count_silent_domains(stores, /*needs_intact_disk=*/true) <= 1));
+  for (const auto& [name, answer] : answers_) {
+    if (!answer.is_current || records_.get_excluded_names().contains(name)) continue;
     const auto store = std::ranges::find(stores, name, &StoreNode::name);
-    is_current_ |= role == net::NodeRole::kStore
+    is_current_ |= answer.role == net::NodeRole::kStore
                        ? store != stores.end() && store->state != StoreState::kLost
-                       : role == net::NodeRole::kAdmin || silent_count <= 1;
+                       : answer.role == net::NodeRole::kAdmin || silent_count <= 1;
   }
 }
 

@@ -49,17 +49,14 @@ class RecordReplica {
   // Returns nothing if `message` is malformed.
   std::optional<Response> handle_message(const RecordPeer& peer, ByteView message);
   // Notes that this copy has every record of `peer`.
-  void add_answer(const RecordPeer& peer, bool is_peer_current);
+  void add_answer(const RecordPeer& peer, bool is_peer_current, bool is_peer_intact = false);
   [[nodiscard]] bool has_answer(const std::string& name) const { return answers_.contains(name); }
   // Whether a confirmed revocation is known to be missing, and no current node says otherwise.
-  [[nodiscard]] bool has_lost_revocation() const {
-    return records_.lacks_latest_revocation() && current_peers_.empty();
-  }
+  [[nodiscard]] bool has_lost_revocation() const;
 
-  // Returns the number of failure domains of `stores` that have not answered.
-  [[nodiscard]] std::size_t count_silent_domains(const std::vector<StoreNode>& stores) const {
-    return count_missing_domains(stores, answers_);
-  }
+  // Returns the number of failure domains of `stores` without an answer, or without an intact one.
+  [[nodiscard]] std::size_t count_silent_domains(const std::vector<StoreNode>& stores,
+                                                 bool needs_intact_disk = false) const;
   // The copy becomes current once it has the records of a current store or administrator. Unless
   // etcd is awaited, so do those of every failure domain, or of all but one together with
   //  - another current node, whose exclusion those domains would know, or
@@ -67,22 +64,24 @@ class RecordReplica {
   // Disks never suffice while they lack the latest revocation.
   void update_current(const std::vector<StoreNode>& stores, EtcdState etcd_state);
   // States that the loaded files are the last that a current process saved.
-  void set_intact() { intact_answers_.insert(name_); }
-  [[nodiscard]] bool is_intact() const { return intact_answers_.contains(name_); }
+  void set_intact() { answers_[name_].is_intact = true; }
+  [[nodiscard]] bool is_intact() const { return answers_.at(name_).is_intact; }
   void set_current() { is_current_ = true; }
   [[nodiscard]] bool is_current() const { return is_current_; }
 
  private:
+  struct Answer {
+    net::NodeRole role{};
+    bool is_current = false;
+    bool is_intact = false;
+  };
+
   Bytes make_message(bool lists_ids, const std::vector<std::uint64_t>* peer_ids);
-  [[nodiscard]] std::size_t count_missing_domains(const std::vector<StoreNode>& stores,
-                                                  const std::set<std::string>& names) const;
 
   std::string name_;
   AdminRecords records_;
   bool is_current_ = false;
-  std::set<std::string> answers_;
-  std::set<std::string> intact_answers_;
-  std::map<std::string, net::NodeRole> current_peers_;  // Of `answers_`.
+  std::map<std::string, Answer> answers_{{name_, {}}};
   std::uint64_t next_id_;  // Pages rotate, so that a record that peers reject hides no other.
 };
 
