@@ -12,10 +12,10 @@ void LoadResults::merge_from(const LoadResults& other) {
 LoadClient::LoadClient(std::uint64_t client_index, const DataSet& data_set,
                        const std::shared_ptr<const PartitionMap>& map,
                        const std::shared_ptr<const net::TlsContext>& tls_context,
-                       std::size_t idle_client_count)
+                       std::size_t worker_count)
     : data_set_(data_set), random_(client_index), next_record_number_((client_index + 1) << 40) {
   thread_.run_and_wait([&] {
-    while (clients_.size() <= idle_client_count) {
+    while (clients_.size() <= worker_count) {
       clients_.emplace_back(thread_.get_loop(), tls_context).set_map(map);
     }
     timer_.emplace(thread_.get_loop(), [this] { start_due_operations(); }).start_periodic(1ms);
@@ -32,8 +32,8 @@ bool LoadClient::is_connected() {
 void LoadClient::set_rates(LoadRates rates) {
   thread_.run_and_wait([&] {
     rates_ = rates;
-    started_at_ = net::read_monotonic_time();
-    write_count_ = read_count_ = 0;
+    next_write_at_ = generate_arrival(net::read_monotonic_time(), rates.writes_per_s);
+    next_read_at_ = generate_arrival(net::read_monotonic_time(), rates.reads_per_s);
   });
 }
 
@@ -43,35 +43,45 @@ LoadResults LoadClient::take_results() {
   return results;
 }
 
+MonotonicTime LoadClient::generate_arrival(MonotonicTime previous, double rate_per_s) {
+  if (rate_per_s == 0) return kNoDeadline;
+  return previous +
+         std::chrono::round<Duration>(1s * std::exponential_distribution(rate_per_s)(random_));
+}
+
 void LoadClient::start_due_operations() {
-  const double elapsed_s = (net::read_monotonic_time() - started_at_) / 1.0s;
-  const auto start_due = [&](std::uint64_t& count, double rate_per_s, auto start_operation) {
-    for (; static_cast<double>(count) < elapsed_s * rate_per_s; ++count) {
-      const auto offset = std::chrono::floor<Duration>(1.0s * count / rate_per_s);
-      (this->*start_operation)(started_at_ + offset);
-    }
-  };
-  start_due(write_count_, rates_.writes_per_s, &LoadClient::start_write);
-  start_due(read_count_, rates_.reads_per_s, &LoadClient::start_read);
+  const MonotonicTime now = net::read_monotonic_time();
+  for (; next_write_at_ <= now;
+       next_write_at_ = generate_arrival(next_write_at_, rates_.writes_per_s))
+    start_write(next_write_at_);
+  for (; next_read_at_ <= now; next_read_at_ = generate_arrival(next_read_at_, rates_.reads_per_s))
+    start_read(next_read_at_, data_set_.get_record(random_() % data_set_.record_count));
+  while (!new_records_.empty() && new_records_.begin()->first <= now) {
+    const auto entry = new_records_.extract(new_records_.begin());
+    start_read(entry.key(), std::move(entry.mapped()));
+  }
 }
 
 void LoadClient::start_write(MonotonicTime due_at) {
   store::StoreClient& client = clients_.front();
   const ClusterTime created_at = client.get_clock().get_time(net::read_monotonic_time());
-  client.write_record(generate_record(next_record_number_++, created_at),
-                      [this, due_at](const Result<>& result) {
-                        if (result) {
-                          results_.write_latency.add_value(net::read_monotonic_time() - due_at);
-                        } else {
-                          ++results_.failed_count;
-                        }
-                      });
+  const SealedRecord record = generate_record(next_record_number_++, created_at);
+  client.write_record(record, [this, due_at, record](const Result<>& result) {
+    constexpr Duration kPhoneRoundTripTime = 100ms;
+    if (!result) {
+      ++results_.failed_count;
+      return;
+    }
+    results_.write_latency.add_value(net::read_monotonic_time() - due_at);
+    // It counts from the arrival, so that a group commit does not align the reads of its flows.
+    for (std::size_t count = 0; count < rates_.reads_per_write; ++count)
+      new_records_.emplace(due_at + kPhoneRoundTripTime, record);
+  });
 }
 
-void LoadClient::start_read(MonotonicTime due_at) {
-  SealedRecord record = data_set_.get_record(random_() % data_set_.record_count);
+void LoadClient::start_read(MonotonicTime due_at, SealedRecord record) {
   const FlowId flow_id = record.flow_id;
-  clients_.front().read_record(
+  clients_[1 + random_() % (clients_.size() - 1)].read_record(
       flow_id, [this, due_at, expected = std::move(record)](const store::ReadResult& result) {
         if (result && *result == expected) {
           results_.read_latency.add_value(net::read_monotonic_time() - due_at);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <random>
 
 #include "checker/histogram.h"
@@ -13,6 +14,7 @@ namespace sigedge::bench {
 struct LoadRates {
   double writes_per_s = 0;
   double reads_per_s = 0;
+  std::size_t reads_per_write = 0;  // Of the new record, as a phone's routes cause them.
 };
 
 // Latencies count from the time at which an operation was due, and cover successful ones.
@@ -25,15 +27,14 @@ struct LoadResults {
   void merge_from(const LoadResults& other);
 };
 
-// A thread that offers open-loop load through a StoreClient. Reads are uniform over the data set,
-// because a takeover reads each record once.
+// A thread that offers one proxy's open-loop load, with Poisson arrivals. Reads are uniform over
+// the data set, because a takeover reads each record once.
 class LoadClient {
  public:
-  // `idle_client_count` further StoreClients only keep their connections open.
+  // One StoreClient writes, and `worker_count` others read.
   LoadClient(std::uint64_t client_index, const DataSet& data_set,
              const std::shared_ptr<const PartitionMap>& map,
-             const std::shared_ptr<const net::TlsContext>& tls_context,
-             std::size_t idle_client_count);
+             const std::shared_ptr<const net::TlsContext>& tls_context, std::size_t worker_count);
   ~LoadClient() { thread_.stop(); }
 
   [[nodiscard]] bool is_connected();
@@ -44,18 +45,19 @@ class LoadClient {
  private:
   void start_due_operations();
   void start_write(MonotonicTime due_at);
-  void start_read(MonotonicTime due_at);
+  void start_read(MonotonicTime due_at, SealedRecord record);
+  MonotonicTime generate_arrival(MonotonicTime previous, double rate_per_s);
 
   const DataSet& data_set_;
   std::mt19937_64 random_;
   std::uint64_t next_record_number_;
   LoadRates rates_;
-  MonotonicTime started_at_;
-  std::uint64_t write_count_ = 0;  // Since `started_at_`, as is `read_count_`.
-  std::uint64_t read_count_ = 0;
+  MonotonicTime next_write_at_ = kNoDeadline;
+  MonotonicTime next_read_at_ = kNoDeadline;
+  std::multimap<MonotonicTime, SealedRecord> new_records_;  // By the time of their read.
   LoadResults results_;
   net::LoopThread thread_{"load"};
-  std::deque<store::StoreClient> clients_;  // The first carries the load.
+  std::deque<store::StoreClient> clients_;  // The first writes.
   std::optional<net::Timer> timer_;
 };
 

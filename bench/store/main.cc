@@ -1,6 +1,9 @@
-// Measures three store processes through the production client. docs/store.md describes the phases.
+// Measures store processes through the production client. docs/store.md describes the phases.
+
+#include <absl/strings/str_split.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <thread>
 
 #include "cluster/initial_map.h"
@@ -23,8 +26,10 @@ struct BenchmarkOptions {
   int outage_s = 10;
   bool should_wipe = false;
   bool is_cold = false;
-  std::size_t client_thread_count = 8;
-  std::size_t idle_client_count = 0;
+  std::size_t reads_per_write = 0;
+  std::size_t proxy_count = 8;
+  std::size_t proxy_worker_count = 1;
+  std::size_t store_count = 3;
   std::size_t store_worker_count = 8;
 };
 
@@ -37,6 +42,16 @@ double fetch_metric(const cluster::Node& store, std::string_view name) {
 }
 
 double read_own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// Counts those of the whole network namespace, in both directions.
+double read_tcp_segment_count() {
+  std::ifstream file("/proc/net/snmp");
+  std::vector<std::vector<std::string>> rows;  // The names, and then the values.
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("Tcp:")) rows.push_back(absl::StrSplit(line, ' '));
+  }
+  return std::stod(rows.at(1).at(std::ranges::find(rows[0], "OutSegs") - rows[0].begin()));
+}
 
 std::string format_operations(const checker::Histogram& latency, double elapsed_s) {
   return fmt::format("{:.0f}/s p50 {:.1f} p99 {:.1f} max {:.0f} ms",
@@ -77,11 +92,10 @@ class StoreBenchmark {
     const Result<std::optional<PartitionMap>> map = admin->control.read_partition_map();
     if (!map) return map.error();
     const auto shared_map = std::make_shared<const PartitionMap>(map->value());
-    const std::size_t thread_count = options_.client_thread_count;
     return run_phase("connect", [&] {
-      for (std::size_t index = 0; index < thread_count; ++index) {
+      for (std::size_t index = 0; index < options_.proxy_count; ++index) {
         clients_.emplace_back(index, data_set_, shared_map, admin->tls_context,
-                              options_.idle_client_count / thread_count);
+                              options_.proxy_worker_count);
       }
       const auto check_clients = [&]() -> Result<> {
         if (std::ranges::all_of(clients_, &LoadClient::is_connected)) return {};
@@ -93,7 +107,7 @@ class StoreBenchmark {
 
   Result<> run_load() {
     data_set_.set_page_cache_state(!options_.is_cold);
-    set_rates({options_.writes_per_s, options_.reads_per_s});
+    set_rates({options_.writes_per_s, options_.reads_per_s, options_.reads_per_write});
     Result<> result = run_timed_phase("steady", options_.duration_s * 1s);
     if (result && options_.outage_s > 0) result = run_outage();
     set_rates({});
@@ -134,11 +148,13 @@ class StoreBenchmark {
     };
     const MonotonicTime started_at = net::read_monotonic_time();
     const double initial_cpu_s = read_own_cpu_seconds();
+    const double initial_segment_count = read_tcp_segment_count();
     std::vector<std::pair<double, double>> initial_usage(stores_.size());
     std::ranges::transform(stores_, initial_usage.begin(), fetch_usage);
 
     Result<> result = body();
     const double elapsed_s = (net::read_monotonic_time() - started_at) / 1.0s;
+    const double segment_count = read_tcp_segment_count() - initial_segment_count;
     std::string store_lines;
     for (const cluster::Node& store : stores_) {
       const auto [cpu_s, read_count] = fetch_usage(store);
@@ -150,9 +166,10 @@ class StoreBenchmark {
     const LoadResults results = take_results();
     const double load_s = (net::read_monotonic_time() - started_at) / 1.0s;
     fmt::print(
-        "{} {:.2f} s: {} failed, {} wrong, clients {:.2f} cores\n  writes {}\n  reads {}\n{}", name,
-        elapsed_s, results.failed_count, results.wrong_count,
-        (read_own_cpu_seconds() - initial_cpu_s) / load_s,
+        "{} {:.2f} s: {} failed, {} wrong, clients {:.2f} cores, {:.0f} TCP segments/s\n  writes "
+        "{}\n  reads {}\n{}",
+        name, elapsed_s, results.failed_count, results.wrong_count,
+        (read_own_cpu_seconds() - initial_cpu_s) / load_s, segment_count / elapsed_s,
         format_operations(results.write_latency, load_s),
         format_operations(results.read_latency, load_s), store_lines);
     return result;
@@ -161,7 +178,8 @@ class StoreBenchmark {
   void set_rates(LoadRates total) {
     const auto count = static_cast<double>(clients_.size());
     for (LoadClient& client : clients_) {
-      client.set_rates({total.writes_per_s / count, total.reads_per_s / count});
+      client.set_rates(
+          {total.writes_per_s / count, total.reads_per_s / count, total.reads_per_write});
     }
   }
 
@@ -174,13 +192,12 @@ class StoreBenchmark {
 
   Result<> check_record_counts() const {
     const std::uint64_t expected_count = data_set_.record_count + totals_.write_latency.get_count();
-    for (const cluster::Node& store : stores_) {
-      const auto count = static_cast<std::uint64_t>(fetch_metric(store, "sigedge_store_records"));
-      if (count >= expected_count) continue;
-      return make_error("{} has {} records, expected at least {}", store.name, count,
-                        expected_count);
-    }
-    return {};
+    std::uint64_t count = 0;
+    for (const cluster::Node& store : stores_)
+      count += static_cast<std::uint64_t>(fetch_metric(store, "sigedge_store_records"));
+    if (count >= kReplicaCount * expected_count) return {};
+    return make_error("the stores have {} records, expected at least {}", count,
+                      kReplicaCount * expected_count);
   }
 
   const BenchmarkOptions& options_;
@@ -198,6 +215,7 @@ Result<> run_benchmark(const BenchmarkOptions& options) {
   if (options.should_only_prepare) return {};
 
   cluster::PlanOptions plan_options;
+  plan_options.stores.count = options.store_count;
   plan_options.stores.worker_count = options.store_worker_count;
   plan_options.core_addresses = {"127.0.0.1:5060"};  // No gateway is started.
   std::filesystem::remove_all(directory / "cluster");
@@ -223,18 +241,21 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   command.add_flag("--prepare-only", options.should_only_prepare,
                    "Write the data set, which later runs reuse, and exit");
-  command.add_option("--writes-per-s", options.writes_per_s, "Every store receives all writes");
-  command.add_option("--reads-per-s", options.reads_per_s, "The total over the three stores");
+  command.add_option("--writes-per-s", options.writes_per_s, "Each goes to three stores");
+  command.add_option("--reads-per-s", options.reads_per_s, "Of the data set, over all stores");
+  command.add_option("--reads-per-write", options.reads_per_write,
+                     "Further reads of each new record");
   command.add_option("--duration-s", options.duration_s, "Of the steady phase");
   command.add_option("--outage-s", options.outage_s,
                      "How long one store is down; 0 ends the run after the steady phase");
   command.add_flag("--wipe", options.should_wipe, "The store returns with an empty disk");
   command.add_flag("--cold", options.is_cold,
                    "Evict the data set from the page cache before the steady phase");
-  command.add_option("--client-threads", options.client_thread_count, "Threads that offer load")
+  command.add_option("--proxies", options.proxy_count, "Threads that offer load")
       ->check(CLI::PositiveNumber);
-  command.add_option("--idle-clients", options.idle_client_count,
-                     "Further clients that only stay connected");
+  command.add_option("--proxy-workers", options.proxy_worker_count, "Reading clients of each")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--stores", options.store_count, "In three zones")->check(CLI::Range(3, 192));
   command.add_option("--store-workers", options.store_worker_count,
                      "The `workers` setting of each store");
   CLI11_PARSE(command, argc, argv);
