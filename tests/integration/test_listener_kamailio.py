@@ -1,6 +1,6 @@
 """Clients without a certificate, and the digest authentication of the shipped Kamailio."""
 
-from urllib.parse import unquote
+from urllib.parse import quote
 
 import pytest
 
@@ -139,22 +139,24 @@ def test_revoked_user_cannot_send_on_the_connection_of_another(cluster, revoked_
 
 @pytest.mark.parametrize("separator", [", ", ",\r\n\t "], ids=["plain", "folded"])
 def test_each_account_of_a_connection_sends_anonymous_requests(cluster, ports, separator):
-    users = ["alice", "j%C3%BCrgen"]
+    def select_account(user):
+        client.user, client.password = user, f"{user}-password"
+        client.uri = f"sip:{quote(user)}@{DOMAIN}"
+
+    users = ["alice", "jürgen"]
     with connect_client(cluster, users[0]) as client, run_scripted_phone(cluster, ports) as peer:
-        for is_registered in (False, True):
-            for user in users:
-                client.user, client.password = unquote(user), f"{unquote(user)}-password"
-                client.uri = f"sip:{user}@{DOMAIN}"
-                if not is_registered:
-                    client.register_contact()
-                    continue
-                request = client.make_request("MESSAGE", peer.uri)
-                request = request.replace_text(f"From: <{client.uri}>", f"From: {ANONYMOUS_ADDRESS}")
-                client.send_message(request)
-                request = client.add_credentials(request, client.receive_final_message(request))
-                client.send_message(request.replace_text(", qop=", f"{separator}qop="))
-                peer.send_message(peer.receive_final_message(request).make_response())
-                assert client.receive_final_message(request).status_code == 200
+        for user in users:
+            select_account(user)
+            client.register_contact()
+        for user in users:
+            select_account(user)
+            request = client.make_request("MESSAGE", peer.uri)
+            request = request.replace_text(f"From: <{client.uri}>", f"From: {ANONYMOUS_ADDRESS}")
+            client.send_message(request)
+            request = client.add_credentials(request, client.receive_final_message(request))
+            client.send_message(request.replace_text(", qop=", f"{separator}qop="))
+            peer.send_message(peer.receive_message().make_response())
+            assert client.receive_final_message(request).status_code == 200
 
 
 @pytest.mark.parametrize("has_certificate", [False, True])
