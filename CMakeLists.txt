@@ -27,7 +27,7 @@ include(cmake/targets.cmake)
 # In dependency order: a directory includes only those before it.
 foreach(directory
     src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/sip_transport
-    src/control
+    src/trunk src/control
     src/store src/client src/proxy src/gateway src/listener src/agent src/cluster src/cli
     tools/checker tools/load
     bench/data_path bench/handshake bench/peers bench/store deploy)

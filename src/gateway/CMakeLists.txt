@@ -1,3 +1,3 @@
 add_sigedge_library(gateway
   PUBLIC sigedge_messaging sigedge_service sigedge_sip absl::flat_hash_map absl::flat_hash_set
-  PRIVATE sigedge_control sigedge_sip_transport)
+  PRIVATE sigedge_control sigedge_sip_transport sigedge_trunk)

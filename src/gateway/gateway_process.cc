@@ -9,6 +9,7 @@
 #include "gateway/worker_runtime.h"
 #include "net/loop_thread.h"
 #include "service/descriptor_guard.h"
+#include "trunk/trunk_acceptor.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -35,6 +36,7 @@ class GatewayProcess {
 
   ~GatewayProcess() {
     resolver_thread_.stop();
+    if (context_.trunk_hub) context_.trunk_hub->stop_thread();
     for (const auto& thread : threads_) thread->stop();
   }
 
@@ -74,7 +76,8 @@ class GatewayProcess {
 
  private:
   Result<> create_workers() {
-    std::vector<std::pair<net::FileDescriptor, net::UdpSocket>> sockets;
+    std::vector<net::FileDescriptor> trunk_listeners;
+    std::vector<net::UdpSocket> sip_sockets;
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       auto trunk_listener =
           net::listen_tcp_socket(add_to_port(config_.trunk_listen_address, index));
@@ -82,12 +85,15 @@ class GatewayProcess {
       auto sip_socket =
           sip_transport::bind_sip_socket(config_.sip_listen_address, config_.worker_count > 1);
       if (!sip_socket) return sip_socket.error();
-      sockets.emplace_back(*std::move(trunk_listener), *std::move(sip_socket));
+      trunk_listeners.push_back(*std::move(trunk_listener));
+      sip_sockets.push_back(*std::move(sip_socket));
     }
     // Creating a thread can throw, and the others would then wait on `workers_created_` for ever.
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       threads_.push_back(std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
     }
+    trunk::TrunkHub& hub =
+        context_.trunk_hub.emplace(threads_.size(), threads_.front()->get_loop());
     node_.check_socket_buffer_size(sip_transport::kSocketBufferSize);
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
@@ -97,13 +103,17 @@ class GatewayProcess {
         node_.add_worker_thread();
         loop.set_batch_interval(config_.batch_interval);
         context_.workers[index] =
-            std::make_unique<WorkerRuntime>(loop, context_, index, std::move(sockets[index].first),
-                                            std::move(sockets[index].second));
+            std::make_unique<WorkerRuntime>(loop, context_, index, std::move(sip_sockets[index]));
         // Workers call each other, so none may run before all exist.
         workers_created_.arrive_and_wait();
       });
     }
     workers_created_.wait();
+    hub.get_loop().post(
+        [this, &hub,
+         sockets = std::make_shared<std::vector<net::FileDescriptor>>(std::move(trunk_listeners))] {
+          trunk_acceptor_.emplace(hub, node_.get_tls_context(), std::move(*sockets));
+        });
     return {};
   }
 
@@ -225,6 +235,7 @@ class GatewayProcess {
   std::latch workers_created_;
   std::vector<std::unique_ptr<net::LoopThread>> threads_;  // Their loops outlive the workers.
   WorkerContext context_;
+  std::optional<trunk::TrunkAcceptor> trunk_acceptor_;
   std::unique_ptr<net::TcpListener> sip_listener_;
   std::size_t connection_count_ = 0;
   control::ControlClient control_;

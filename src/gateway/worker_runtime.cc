@@ -26,18 +26,12 @@ GatewayWorkerOptions make_worker_options(const WorkerContext& context, std::uint
 }  // namespace
 
 WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
-                             net::FileDescriptor trunk_listener, net::UdpSocket sip_socket)
+                             net::UdpSocket sip_socket)
     : loop_(loop),
       context_(context),
       worker_(net::read_monotonic_time(), make_worker_options(context, index),
               context.node.get_key_ring(), get_system_random(), context.node.get_metrics(), *this),
-      trunks_(loop, std::move(trunk_listener),
-              {.tls_context = context.node.get_tls_context(),
-               .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kListener},
-               .alpn = std::string(kTrunkAlpn),
-               .max_message_size = kMaxTrunkMessageSize,
-               .max_queued_bytes = kMaxTrunkQueueSize},
-              make_trunk_callbacks()),
+      trunks_(loop, *context.trunk_hub, index, make_trunk_callbacks()),
       transport_(loop, std::move(sip_socket), context.node.get_metrics(),
                  make_transport_callbacks(),
                  {context.config.core_tls_context, context.config.core_name}),
@@ -84,10 +78,7 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
   return trunks_.send_message(trunk_id, message);
 }
 
-void WorkerRuntime::close_trunk(TrunkId trunk_id) {
-  service::log_warning("closed a silent or invalid trunk", {{"trunk", trunk_id}});
-  trunks_.close_channel(trunk_id);
-}
+void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
 
 std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {
   return trunks_.get_queued_byte_count(trunk_id);
@@ -181,10 +172,9 @@ void WorkerRuntime::trace_downlink(const EndpointId& endpoint, const sip::Peer& 
                                  to_byte_view(text));
 }
 
-net::ChannelServerCallbacks WorkerRuntime::make_trunk_callbacks() {
-  net::ChannelServerCallbacks callbacks;
+trunk::TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
+  trunk::TrunkCallbacks callbacks;
   callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& peer) {
-    service::log_info("trunk opened", {{"trunk", trunk_id}, {"proxy", peer.identity}});
     worker_.handle_trunk_open(
         prepare_worker_call(), trunk_id, make_proxy_id(peer.identity),
         peer.role == net::NodeRole::kListener ? PeerRole::kListener : PeerRole::kProxy);
@@ -192,12 +182,8 @@ net::ChannelServerCallbacks WorkerRuntime::make_trunk_callbacks() {
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
     worker_.handle_trunk_message(prepare_worker_call(), trunk_id, message);
   };
-  callbacks.on_close = [this](TrunkId trunk_id, const Error& reason) {
-    service::log_info("trunk closed", {{"trunk", trunk_id}, {"error", reason}});
+  callbacks.on_close = [this](TrunkId trunk_id) {
     worker_.handle_trunk_close(prepare_worker_call(), trunk_id);
-  };
-  callbacks.on_reject = [](const SocketAddress& peer, const Error& reason) {
-    service::log_warning("trunk rejected", {{"peer", peer}, {"error", reason}});
   };
   callbacks.on_batch = [this](std::span<const ByteView> messages) {
     for (const ByteView message : messages) worker_.prefetch_for_trunk_message(message);

@@ -9,9 +9,9 @@
 #include "gateway/config.h"
 #include "gateway/gateway_worker.h"
 #include "gateway/hep_exporter.h"
-#include "net/message_channel.h"
 #include "service/node.h"
 #include "sip_transport/transport_layer.h"
+#include "trunk/trunk_hub.h"
 
 namespace sigedge::gateway {
 
@@ -25,6 +25,7 @@ struct WorkerContext {
   std::uint64_t process_id = 0;
   std::uint64_t probe_secret = 0;
   control::PhoneDiagnostics diagnostics{node};
+  std::optional<trunk::TrunkHub> trunk_hub;
   std::vector<std::unique_ptr<WorkerRuntime>> workers;
 };
 
@@ -36,12 +37,12 @@ struct WorkerStatus {
   std::array<std::atomic<std::size_t>, kCoreNodeStateNames.size()> core_member_counts{};
 };
 
-// Runs a GatewayWorker on an event loop, with its own TLS trunks and SIP sockets. Except where
+// Runs a GatewayWorker on an event loop, with its own trunks and SIP sockets. Except where
 // noted, use it only on the loop's thread.
 class WorkerRuntime final : private GatewayWorkerOutput {
  public:
   WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
-                net::FileDescriptor trunk_listener, net::UdpSocket sip_socket);
+                net::UdpSocket sip_socket);
 
   // These two are thread-safe.
   void post_task(net::Task task) { loop_.post(std::move(task)); }
@@ -81,7 +82,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void trace_downlink(const EndpointId& endpoint, const sip::Peer& source,
                       std::string_view text) override;
 
-  net::ChannelServerCallbacks make_trunk_callbacks();
+  trunk::TrunkCallbacks make_trunk_callbacks();
   sip_transport::TransportCallbacks make_transport_callbacks();
   sip_transport::OutgoingMessage make_outgoing_message(CoreMessage message);
   // Requires that this worker owns the connection of `path`, if it has one.
@@ -97,7 +98,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   net::EventLoop& loop_;
   WorkerContext& context_;
   GatewayWorker worker_;
-  net::ChannelServer trunks_;
+  trunk::WorkerTrunks trunks_;
   sip_transport::TransportLayer transport_;
   std::shared_ptr<HepExporter> hep_exporter_;  // Null if export is off.
   WorkerStatus status_;

@@ -3,6 +3,7 @@
 #include "control/control_client.h"
 #include "listener/worker.h"
 #include "net/loop_thread.h"
+#include "proxy/trunk_connector.h"
 
 namespace sigedge::listener {
 namespace {
@@ -59,6 +60,7 @@ class ListenerProcess {
   }
 
   ~ListenerProcess() {
+    trunk_hub_->stop_thread();
     for (WorkerThread& worker : workers_) worker.thread.stop();
   }
 
@@ -75,13 +77,15 @@ class ListenerProcess {
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       workers_.emplace_back(fmt::format("worker-{}", index));
     }
+    trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop());
+    trunk_connector_.emplace(*trunk_hub_, node_.get_tls_context());
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       WorkerThread& entry = workers_[index];
       entry.thread.enable_monitoring();
       entry.thread.run_and_wait([&] {
         node_.add_worker_thread();
         entry.worker.emplace(entry.thread.get_loop(), index, config_, std::move(sockets[index]),
-                             node_, diagnostics_);
+                             node_, diagnostics_, *trunk_hub_);
       });
       diagnostics_.add_flow_source([&entry](const std::string& identity, auto callback) {
         entry.thread.get_loop().post(
@@ -116,14 +120,16 @@ class ListenerProcess {
     if (!gateways_ || !revocations_) return;
     WorkerView view{.link = {.revocations = revocations_},
                     .keys = {tls_context_, node_.get_key_ring()}};
-    view.trunk_addresses = proxy::list_trunk_addresses(*gateways_);
-    view.link.gateway_worker_count = proxy::count_gateway_workers(view.trunk_addresses);
+    const proxy::TrunkAddresses trunk_addresses = proxy::list_trunk_addresses(*gateways_);
+    view.link.gateway_worker_count = proxy::count_gateway_workers(trunk_addresses);
     for (const ListenerMember& listener :
          listeners_ ? *listeners_ : std::vector<ListenerMember>()) {
       view.link.listener_worker_count += listener.worker_count;
     }
-    for (WorkerThread& entry : workers_) {
+    for (std::size_t index = 0; index < workers_.size(); ++index) {
+      WorkerThread& entry = workers_[index];
       entry.thread.get_loop().post([&entry, view] { entry.worker->set_view(view); });
+      trunk_connector_->set_gateways(index, trunk_addresses);
     }
   }
 
@@ -161,6 +167,8 @@ class ListenerProcess {
   std::shared_ptr<const Revocations> revocations_;
   control::PhoneDiagnostics diagnostics_;
   std::deque<WorkerThread> workers_;
+  std::optional<trunk::TrunkHub> trunk_hub_;
+  std::optional<proxy::TrunkConnector> trunk_connector_;
   control::ControlClient control_;
   net::Timer drain_timer_;
 };

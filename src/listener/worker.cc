@@ -21,10 +21,10 @@ RouterOptions make_router_options(const ListenerConfig& config, std::size_t work
 
 Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
                std::vector<net::FileDescriptor> sockets, service::Node& node,
-               control::PhoneDiagnostics& diagnostics)
+               control::PhoneDiagnostics& diagnostics, trunk::TrunkHub& trunk_hub)
     : node_name_(config.node.name),
       tls_context_(node.get_tls_context()),
-      trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
+      trunks_(loop, trunk_hub, index, make_trunk_callbacks()),
       server_(loop, config, std::move(sockets), router_, node.get_metrics(), diagnostics),
       router_(make_router_options(config, index), get_system_random(), node.get_metrics(), *this,
               server_),
@@ -36,13 +36,12 @@ Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& co
       tick_timer_(loop, [this] { handle_tick(); }) {
   loop.set_batch_interval(kBatchInterval);
   router_.set_view({.revocations = std::make_shared<Revocations>()});
-  tick_timer_.start_periodic(kTickInterval);
+  tick_timer_.start_periodic(kTickInterval, trunk_hub.get_tick_origin());
 }
 
 void Worker::set_view(const WorkerView& view) {
   router_.set_view(view.link);
   server_.set_keys(view.keys);
-  trunks_.set_gateways(view.trunk_addresses);
 }
 
 void Worker::start_drain() { server_.start_drain(net::read_monotonic_time()); }
@@ -61,9 +60,9 @@ std::vector<control::FlowReport> Worker::find_flows(std::string_view identity) c
   return flows;
 }
 
-proxy::TrunkCallbacks Worker::make_trunk_callbacks() {
-  proxy::TrunkCallbacks callbacks;
-  callbacks.on_open = [this](TrunkId trunk_id) {
+trunk::TrunkCallbacks Worker::make_trunk_callbacks() {
+  trunk::TrunkCallbacks callbacks;
+  callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& /*peer*/) {
     router_.handle_trunk_open(net::read_monotonic_time(), trunk_id);
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
@@ -77,7 +76,6 @@ void Worker::handle_tick() {
   const MonotonicTime now = net::read_monotonic_time();
   router_.handle_tick(now);
   server_.handle_tick(now, tls_context_->is_excluded(node_name_));
-  trunks_.remove_unlisted_connections();
   const GatewayLink& link = router_.get_link();
   trunk_count_.set_value(link.count_live_trunks());
   directory_size_.set_value(link.get_directory_size());

@@ -3,14 +3,13 @@
 #include <atomic>
 
 #include "listener/connection_server.h"
-#include "proxy/trunk_connector.h"
 #include "service/node.h"
+#include "trunk/trunk_hub.h"
 
 namespace sigedge::listener {
 
 // What the main thread passes to each worker.
 struct WorkerView {
-  proxy::TrunkAddresses trunk_addresses;
   LinkView link;
   ServerKeys keys;
 };
@@ -21,7 +20,7 @@ class Worker final : private TrunkOutput {
  public:
   Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
          std::vector<net::FileDescriptor> sockets, service::Node& node,
-         control::PhoneDiagnostics& diagnostics);
+         control::PhoneDiagnostics& diagnostics, trunk::TrunkHub& trunk_hub);
 
   // It refuses all connections until the first call.
   void set_view(const WorkerView& view);
@@ -41,12 +40,12 @@ class Worker final : private TrunkOutput {
     return trunks_.get_queued_byte_count(trunk_id);
   }
 
-  proxy::TrunkCallbacks make_trunk_callbacks();
+  trunk::TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
 
   std::string node_name_;
   std::shared_ptr<const net::TlsContext> tls_context_;
-  proxy::TrunkConnector trunks_;
+  trunk::WorkerTrunks trunks_;
   ConnectionServer server_;
   Router router_;
   service::Gauge& trunk_count_;

@@ -76,9 +76,7 @@ std::string_view ChannelClient::get_alpn() const {
   return state_->channel ? state_->channel->get_alpn() : std::string_view();
 }
 
-SegmentCounts ChannelClient::read_segment_counts() const {
-  return state_->channel ? state_->channel->read_segment_counts() : SegmentCounts{};
-}
+MessageChannel& ChannelClient::get_channel() { return state_->channel.value(); }
 
 std::size_t ChannelClient::get_queued_byte_count() const {
   return state_->channel ? state_->channel->get_queued_byte_count() : 0;

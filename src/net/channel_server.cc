@@ -101,6 +101,10 @@ std::string_view ChannelServer::get_alpn(ChannelId channel_id) const {
   return entry != state_->channels.end() ? entry->second.get_alpn() : std::string_view();
 }
 
+MessageChannel& ChannelServer::get_channel(ChannelId channel_id) {
+  return state_->channels.at(channel_id);
+}
+
 void ChannelServer::close_channel(ChannelId channel_id) {
   state_->channels.erase(channel_id);
   state_->opening_peers.erase(channel_id);

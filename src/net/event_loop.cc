@@ -228,7 +228,7 @@ void EventLoop::State::run_expired_timers() {
 // A flush may schedule the flush of the layer below it, which must run in the same iteration. The
 // bound keeps a task that always schedules itself from starving I/O.
 void EventLoop::State::run_deferred_tasks() {
-  constexpr int kMaxRoundCount = 4;
+  constexpr int kMaxRoundCount = 8;
   for (int round = 0; round < kMaxRoundCount && !deferred_tasks.empty(); ++round) {
     running_deferred_tasks.swap(deferred_tasks);
     for (const auto& task : running_deferred_tasks) {
@@ -330,9 +330,12 @@ void Timer::start_at(MonotonicTime deadline) {
 
 void Timer::start_after(Duration delay) { start_at(read_monotonic_time() + delay); }
 
-void Timer::start_periodic(Duration interval) {
+void Timer::start_periodic(Duration interval) { start_periodic(interval, read_monotonic_time()); }
+
+void Timer::start_periodic(Duration interval, MonotonicTime origin) {
   SIGEDGE_CHECK(interval > Duration::zero());
-  start_after(interval);
+  const MonotonicTime now = read_monotonic_time();
+  start_at(now + interval - (now - origin) % interval);
   state_->interval = interval;
 }
 

@@ -74,6 +74,8 @@ class Timer {
   void start_after(Duration delay);
   // First expires after `interval`. Expirations missed during a stall are skipped.
   void start_periodic(Duration interval);
+  // Expires at `origin` plus multiples of `interval`.
+  void start_periodic(Duration interval, MonotonicTime origin);
   void cancel();
   [[nodiscard]] bool is_armed() const;
 

@@ -59,6 +59,8 @@ class MessageChannel {
   // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
   // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
   bool send_message(ByteView message);
+  // As in TcpStream.
+  void set_read_paused(bool is_paused);
 
   [[nodiscard]] bool is_open() const;
   // Returns the negotiated protocol in and after on_open, and an empty string before.
@@ -102,6 +104,8 @@ class ChannelServer {
   bool send_message(ChannelId channel_id, ByteView message);
   [[nodiscard]] std::size_t get_queued_byte_count(ChannelId channel_id) const;
   [[nodiscard]] std::string_view get_alpn(ChannelId channel_id) const;
+  // Requires that the channel is open.
+  [[nodiscard]] MessageChannel& get_channel(ChannelId channel_id);
   // Does not invoke on_close.
   void close_channel(ChannelId channel_id);
 
@@ -127,12 +131,13 @@ class ChannelClient {
   bool send_message(ByteView message);
   // Closes the current connection without invoking on_close, and connects again.
   void reconnect();
+  // Requires is_open(). The result is valid until the connection closes.
+  [[nodiscard]] MessageChannel& get_channel();
 
   [[nodiscard]] bool is_open() const;
   // As in MessageChannel. Each connection negotiates again.
   [[nodiscard]] std::string_view get_alpn() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
-  [[nodiscard]] SegmentCounts read_segment_counts() const;
 
  private:
   struct State;

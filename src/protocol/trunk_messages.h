@@ -20,10 +20,8 @@
 
 namespace sigedge {
 
-// Names one connection within a process. Never reused.
+// Names one trunk of a worker. Never reused.
 using TrunkId = std::uint64_t;
-
-inline constexpr std::string_view kTrunkAlpn = "sigedge-trunk/2";
 
 inline constexpr std::size_t kMaxTrunkMessageSize = 1400;
 inline constexpr std::size_t kMaxTrunkQueueSize = std::size_t{32} << 20;

@@ -1,1 +1,1 @@
-add_sigedge_library(proxy PUBLIC sigedge_control sigedge_store absl::node_hash_map)
+add_sigedge_library(proxy PUBLIC sigedge_control sigedge_store sigedge_trunk absl::node_hash_map)

@@ -21,9 +21,14 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
+  trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop());
+  trunk_connector_.emplace(*trunk_hub_, node.get_tls_context());
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
-    WorkerContext context{config, node, epoch, capacity_, diagnostics_, hint_thread_.get_loop()};
+    WorkerContext context{config,       node,
+                          epoch,        capacity_,
+                          *trunk_hub_,  *trunk_connector_,
+                          diagnostics_, hint_thread_.get_loop()};
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
@@ -62,6 +67,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
 
 ProxyThreads::~ProxyThreads() {
   handshake_thread_.stop();
+  trunk_hub_->stop_thread();
   for (WorkerThread& worker : workers_) worker.thread.stop();
 }
 

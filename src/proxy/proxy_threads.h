@@ -14,9 +14,9 @@ struct ProxySockets {
   std::vector<WorkerSockets> worker_sockets;
 };
 
-// A proxy's worker threads, its handshake thread and the writer of its hints. They share no mutable
-// state except the epoch and the capacity, and receive everything else as posted tasks. Call every
-// method on the main thread.
+// A proxy's worker threads, its trunk and handshake threads and the writer of its hints. They share
+// no mutable state except the epoch, the capacity and the trunks' queues, and receive everything
+// else as posted tasks. Call every method on the main thread.
 class ProxyThreads {
  public:
   // The reference arguments must outlive the object.
@@ -51,6 +51,8 @@ class ProxyThreads {
   control::PhoneDiagnostics diagnostics_;
   net::LoopThread hint_thread_{"hint-writer"};
   std::deque<WorkerThread> workers_;
+  std::optional<trunk::TrunkHub> trunk_hub_;
+  std::optional<TrunkConnector> trunk_connector_;
   net::LoopThread handshake_thread_{"handshake-io"};
   std::optional<store::StoreClient> handshake_store_;
   std::optional<HandshakeService> handshake_service_;

@@ -1,59 +1,60 @@
 #pragma once
 
-#include <functional>
+#include <list>
 #include <map>
+#include <mutex>
 #include <string>
 
-#include "net/message_channel.h"
-#include "protocol/trunk_messages.h"
 #include "proxy/capacity_controller.h"
 #include "proxy/trunk_addresses.h"
+#include "trunk/trunk_hub.h"
 
 namespace sigedge::proxy {
 
-struct TrunkCallbacks {
-  std::function<void(TrunkId)> on_open;
-  std::function<void(std::span<const ByteView> messages)> on_batch;
-  std::function<void(TrunkId, ByteView message)> on_message;
-  std::function<void(TrunkId)> on_close;
-};
-
-// Keeps a connection open from one proxy worker to every gateway worker.
+// Keeps a connection open from a proxy or listener to every gateway, on the thread of its hub. All
+// methods are thread-safe.
 class TrunkConnector {
  public:
-  TrunkConnector(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
-                 TrunkCallbacks callbacks);
+  TrunkConnector(trunk::TrunkHub& hub, std::shared_ptr<const net::TlsContext> tls_context);
 
-  // Each trunk's peer must present its name. An open trunk stays until it closes, even if it is not
-  // listed: a gateway that has only lost its etcd lease still works.
-  void set_gateways(TrunkAddresses addresses);
-  // Stops reconnecting to the addresses that are no longer listed. Call it periodically.
-  void remove_unlisted_connections();
-
-  bool send_message(TrunkId trunk_id, ByteView message);
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const;
+  // Each worker calls it once it can use trunks, and none opens before all have. Each peer must
+  // present its name. An open connection stays until it closes, even if it is not listed: a gateway
+  // that has only lost its etcd lease still works.
+  void set_gateways(std::size_t worker_index, TrunkAddresses addresses);
   // Returns the segments since the previous call. The losses omit the gateway that has the most, if
   // there are several, and any that is silent, so that they describe this proxy's own link.
   LoadSample sample_segments();
-  // Does not invoke on_close.
-  void close_trunk(TrunkId trunk_id);
 
  private:
-  struct Connection {
-    std::unique_ptr<net::ChannelClient> channel;
-    TrunkId trunk_id = 0;
-    net::SegmentCounts sampled_counts;
+  using GatewayKey = TrunkAddresses::value_type;  // Has the address of its first worker.
+
+  struct Link {
+    std::optional<net::ChannelClient> client;
+    trunk::ConnectionId connection_id = 0;  // 0 while it is not open.
+  };
+  struct Gateway {
+    Link link;
+    // If `link` is unshared, as with a gateway of release 0.4.0: one for each other pair of
+    // workers.
+    std::list<Link> unshared_links;
   };
 
-  void connect_gateway(const SocketAddress& address, const std::string& gateway_name);
+  void connect_gateways();
+  void connect_link(const GatewayKey& key, Link& link, const SocketAddress& address,
+                    std::size_t worker_index);
+  void connect_unshared_links(const GatewayKey& key);
+  void handle_close(const GatewayKey& key, Link& link);
+  void remove_unlisted_gateways();
 
-  net::EventLoop& loop_;
+  trunk::TrunkHub& hub_;
   net::ChannelOptions options_;
-  TrunkCallbacks callbacks_;
   TrunkAddresses addresses_;
-  std::map<TrunkAddresses::value_type, Connection> connections_;
-  std::map<TrunkId, net::ChannelClient*> open_trunks_;
-  TrunkId last_trunk_id_ = 0;
+  std::set<std::size_t> started_worker_indexes_;
+  std::map<GatewayKey, Gateway> gateways_;
+  net::DeferredTask removal_task_{hub_.get_loop(), [this] { remove_unlisted_gateways(); }};
+
+  std::mutex sample_mutex_;
+  std::map<trunk::ConnectionId, net::SegmentCounts> sampled_counts_;
 };
 
 }  // namespace sigedge::proxy

@@ -32,6 +32,7 @@ std::size_t compute_max_stream_count(const ProxyConfig& config) {
 WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, WorkerSockets sockets,
                              const WorkerContext& context)
     : context_(context),
+      worker_index_(worker_index),
       metrics_(context.node.get_metrics()),
       store_(loop, context.node.get_tls_context()),
       lifecycle_(make_worker_options(context.config.worker, worker_index), store_.get_clock(),
@@ -39,7 +40,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       socket_(loop, std::move(sockets), make_socket_callbacks()),
       streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
-      trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
+      trunks_(loop, context.trunk_hub, worker_index, make_trunk_callbacks()),
       tick_timer_(loop, [this] { handle_tick(); }),
       load_timer_(loop, [this] { finish_deferred_loads(); }),
       sample_timer_(loop, [this] { sample_load(); }) {
@@ -48,7 +49,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
                        socket_.get_local_addresses());
   }
   loop.set_batch_interval(context.config.batch_interval);
-  tick_timer_.start_periodic(Worker::kTickInterval);
+  tick_timer_.start_periodic(Worker::kTickInterval, context.trunk_hub.get_tick_origin());
   sample_timer_.start_periodic(CapacityController::kSampleInterval);
 }
 
@@ -57,7 +58,7 @@ void WorkerRuntime::set_view(const ClusterView& view) {
   lifecycle_.set_view(view.worker);
   trunk_addresses_ = view.trunk_addresses;
   if (lifecycle_.get_worker() == nullptr) return;
-  trunks_.set_gateways(trunk_addresses_);
+  context_.trunk_connector.set_gateways(worker_index_, trunk_addresses_);
   publish_route_planner();
 }
 
@@ -145,9 +146,9 @@ DatagramHandler WorkerRuntime::make_datagram_handler() {
   };
 }
 
-TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
-  TrunkCallbacks callbacks;
-  callbacks.on_open = [this](TrunkId trunk_id) {
+trunk::TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
+  trunk::TrunkCallbacks callbacks;
+  callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& /*peer*/) {
     get_worker().handle_trunk_open(net::read_monotonic_time(), trunk_id);
   };
   callbacks.on_batch = [this](std::span<const ByteView> messages) {
@@ -167,8 +168,7 @@ void WorkerRuntime::handle_tick() {
   if (was_started) read_drop_counts();
   lifecycle_.handle_tick(net::read_monotonic_time(), context_.epoch.get_epoch());
   if (lifecycle_.get_worker() != nullptr) {
-    if (!was_started) trunks_.set_gateways(trunk_addresses_);
-    trunks_.remove_unlisted_connections();
+    if (!was_started) context_.trunk_connector.set_gateways(worker_index_, trunk_addresses_);
     finish_deferred_loads();
     get_worker().set_capacity(context_.capacity.get_capacity());
     if (hint_file_) hint_file_->flush_hints();
@@ -198,7 +198,7 @@ void WorkerRuntime::schedule_deferred_loads() {
 
 void WorkerRuntime::sample_load() {
   if (lifecycle_.get_worker() == nullptr) return;
-  LoadSample sample = trunks_.sample_segments();
+  LoadSample sample = context_.trunk_connector.sample_segments();
   const WorkerStatistics statistics = get_worker().get_statistics();
   const WorkerStatistics previous = std::exchange(sampled_statistics_, statistics);
   // A new route causes a store's reply, and one datagram more than an open one.

@@ -25,6 +25,8 @@ struct WorkerContext {
   service::Node& node;
   ProcessEpoch& epoch;
   CapacityMonitor& capacity;
+  trunk::TrunkHub& trunk_hub;
+  TrunkConnector& trunk_connector;
   control::PhoneDiagnostics& diagnostics;
   net::EventLoop& hint_writer_loop;
   // Optional. Receives each new Worker::get_route_planner(), on the worker's thread.
@@ -61,7 +63,7 @@ class WorkerRuntime final : private WorkerOutput {
 
   PhoneSocketCallbacks make_socket_callbacks();
   DatagramHandler make_datagram_handler();
-  TrunkCallbacks make_trunk_callbacks();
+  trunk::TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
   void read_drop_counts();
   void finish_deferred_loads();
@@ -73,13 +75,14 @@ class WorkerRuntime final : private WorkerOutput {
   Worker& get_worker() { return *lifecycle_.get_worker(); }
 
   const WorkerContext context_;
+  std::size_t worker_index_;
   TrunkAddresses trunk_addresses_;
   WorkerMetrics metrics_;
   store::StoreClient store_;
   WorkerLifecycle lifecycle_;
   PhoneSocket socket_;
   PhoneStreams streams_;
-  TrunkConnector trunks_;
+  trunk::WorkerTrunks trunks_;
   std::optional<HintFile> hint_file_;
   std::shared_ptr<const RoutePlanner> published_route_planner_;
   net::Timer tick_timer_;

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "net/loop_thread.h"
+#include "net/message_channel.h"
+#include "trunk/worker_trunks.h"
+
+namespace sigedge::trunk {
+
+// Returns the options of a connection to a peer with one of `peer_roles`.
+net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> tls_context,
+                                         std::vector<net::NodeRole> peer_roles);
+
+// Reads and writes the trunk connections of a process for all its workers, so that their messages
+// share segments (journal/1200-shared-trunks.md). It has a thread of its own, unless there is only
+// one worker. Stop that thread and the workers' before destroying the objects of either.
+class TrunkHub {
+ public:
+  struct ConnectionSample {
+    ConnectionId id = 0;
+    std::string peer_name;
+    net::SegmentCounts counts;
+  };
+
+  TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop);
+
+  void stop_thread();
+
+  // These are thread-safe.
+  [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
+  // Workers whose periodic timers have this phase send their heartbeats and pings together.
+  [[nodiscard]] MonotonicTime get_tick_origin() const { return tick_origin_; }
+  // Of the open connections, at most 100 ms old.
+  [[nodiscard]] std::vector<ConnectionSample> list_samples() const;
+
+  // These are for the hub's thread. `channel` must be open, and stay valid until the hub calls
+  // `close_channel` or the caller remove_connection(). An unshared one belongs to `worker_index`.
+  ConnectionId add_connection(net::MessageChannel& channel, const net::CertificateInfo& peer,
+                              std::size_t worker_index, net::Task close_channel);
+  void handle_message(ConnectionId id, ByteView bytes);
+  void handle_drain(ConnectionId id);
+  void remove_connection(ConnectionId id);
+
+  // These are for WorkerTrunks.
+  void attach_worker(std::size_t index, WorkerTrunks& trunks) { workers_[index].trunks = &trunks; }
+  void request_write();
+  void request_close(ConnectionId id);
+  // Runs `task` on `loop`, which is the hub's or a worker's: at once if those are the same.
+  void hand_over(net::EventLoop& loop, net::Task task) const;
+
+ private:
+  struct Worker {
+    WorkerTrunks* trunks = nullptr;
+    Bytes input;  // Not yet posted.
+  };
+  struct Connection {
+    net::MessageChannel& channel;
+    net::Task close_channel;
+    net::CertificateInfo peer;
+    bool is_shared = false;
+    std::uint64_t worker_mask = 0;             // The workers that have trunks in it.
+    std::shared_ptr<SharedConnection> shared;  // Null until the peer's settings have arrived.
+    std::deque<Bytes> queue;                   // Earlier contents of the outbox.
+    bool is_blocked = false;                   // The queue waits for the channel to drain.
+    MonotonicTime next_write_at;
+    Duration requested_interval{};  // By the peer.
+    Duration announced_interval{};
+  };
+
+  void open_trunks(ConnectionId id, Connection& connection, std::size_t peer_worker_count);
+  void close_connection(ConnectionId id);
+  void queue_input(ConnectionId id, const Envelope& envelope);
+  void post_input();
+  void post_event(const Connection& connection, const WorkerTrunks::Event& event);
+  void update_read_pause();
+  void write_connections();
+  void write_queue(Connection& connection);
+  void sample_connections();
+  void announce_interval(Connection& connection, Duration interval);
+
+  std::unique_ptr<net::LoopThread> thread_;
+  net::EventLoop& loop_;
+  const MonotonicTime tick_origin_ = net::read_monotonic_time();
+  std::vector<Worker> workers_;
+  std::map<ConnectionId, Connection> connections_;
+  ConnectionId last_connection_id_ = 0;
+  bool is_read_paused_ = false;
+
+  std::atomic<bool> is_write_scheduled_ = false;
+  Duration write_interval_{};
+  std::uint64_t message_count_ = 0;  // Of both directions, since the latest sample.
+  MonotonicTime sampled_at_ = tick_origin_;
+  mutable std::mutex samples_mutex_;
+  std::vector<ConnectionSample> samples_;
+
+  net::DeferredTask input_task_{loop_, [this] { post_input(); }};
+  net::Timer resume_timer_{loop_, [this] { update_read_pause(); }};
+  net::Timer write_timer_{loop_, [this] { write_connections(); }};
+  net::Timer congestion_timer_{loop_, [this] { request_write(); }};
+  net::Timer sample_timer_{loop_, [this] { sample_connections(); }};
+};
+
+}  // namespace sigedge::trunk
