@@ -103,7 +103,7 @@ def test_gateway_delivers_each_message_once_to_a_core_that_stalls(start_cluster,
 
 
 @run_in_network_namespace
-def test_gateway_delivers_each_message_once_when_one_worker_loses_its_trunks(start_cluster, ports):
+def test_gateway_delivers_each_message_once_when_it_loses_its_trunks(start_cluster, ports):
     cluster = start_cluster(proxies=2, gateway_workers=2)
     (gateway,) = cluster.gateways
     trunk_table = tomllib.loads(gateway.config_path.read_text())["trunk"]
@@ -119,16 +119,15 @@ def test_gateway_delivers_each_message_once_when_one_worker_loses_its_trunks(sta
             )
 
         register_phone(phone, core)
-        # Either worker may own the phone. It still delivers, but its acknowledgements are dropped.
-        for port in (first_port, first_port + 1):
-            wait_for_trunk_count(2)
-            drop_packets(f"tcp sport {port}")
-            request = phone.make_request()
-            phone.send_message(request)
-            wait_for_trunk_count(1)
-            time.sleep(1.5)  # Exceeds the maximum retransmission timeout.
-            drop_packets()
-            assert_delivered_once(core, [request])
+        wait_for_trunk_count(2)
+        # The gateway still delivers, but its acknowledgements are dropped.
+        drop_packets(f"tcp sport {first_port}")
+        request = phone.make_request()
+        phone.send_message(request)
+        wait_for_trunk_count(0)
+        time.sleep(1.5)  # Exceeds the maximum retransmission timeout.
+        drop_packets()
+        assert_delivered_once(core, [request])
 
 
 def test_gateway_delivers_each_message_once_after_its_core_queue_overflows(start_cluster, ports):

@@ -1,4 +1,4 @@
-"""A proxy that reaches only some workers of the only gateway."""
+"""A proxy that has lost its connection to the only gateway."""
 
 import re
 
@@ -21,7 +21,7 @@ def find_busiest_connection(node):
 
 
 @run_in_network_namespace
-def test_idle_phone_leaves_a_proxy_that_lacks_the_trunk_to_its_gateway_worker(start_cluster):
+def test_idle_phone_leaves_a_proxy_that_has_lost_its_trunks(start_cluster):
     cluster = start_cluster(core_transport="tcp", gateway_workers=2, keepalive_interval_s=2)
     with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
 
@@ -39,7 +39,7 @@ def test_idle_phone_leaves_a_proxy_that_lacks_the_trunk_to_its_gateway_worker(st
             f"tcp sport {local_port} tcp dport {trunk_port}",
             f"tcp dport {trunk_port} tcp flags syn",
         )
-        wait_until(lambda: proxy.get_metric("sigedge_trunks") == 1, f"{proxy} has lost one trunk")
+        wait_until(lambda: proxy.get_metric("sigedge_trunks") == 0, f"{proxy} has lost its trunks")
 
         wait_until(lambda: phone.find_serving_proxy() is not proxy, f"the phone has left {proxy}")
         complete_transaction(phone, core, phone.make_request())

@@ -16,6 +16,7 @@ endforeach()
 
 # These tests run both ends of a flow or a trunk.
 target_link_libraries(gateway_test PRIVATE sigedge_proxy)
+target_link_libraries(trunk_test PRIVATE sigedge_proxy)
 target_link_libraries(load_test PRIVATE sigedge_proxy)
 if(TARGET proxy_test)
   target_link_libraries(proxy_test PRIVATE sigedge_client sigedge_cluster)
