@@ -8,6 +8,8 @@
  * takeover.pml checks). For each datagram anew, its proxy may have or lack the named gateway, and
  * may prefer any other. That covers every partition, failure and drain, and every change of them.
  * It also covers a slow gateway, and a fragment that a gateway returns: that is still in flight.
+ * Either proxy may have fenced the named gateway for the message's deadline. A gateway may or may
+ * not know of a fence, for each fragment anew.
  *
  * Defining one of the WITHOUT_ macros removes a part of the invariant. `model/verify` runs them all.
  */
@@ -18,6 +20,7 @@
 
 #define GATEWAY_COUNT 3
 #define NAMED_GATEWAY 0
+#define SUCCESSOR 1
 #define LAST_INDEX (FRAGMENT_COUNT - 1)
 #define ALL_FRAGMENTS ((1 << FRAGMENT_COUNT) - 1)
 
@@ -43,6 +46,7 @@ Copy copies[COPY_COUNT];
 Gateway gateways[GATEWAY_COUNT];
 byte delivery_count;
 bool may_repair;
+byte fencing_proxies; /* Bit n is set if proxy n has a fence. */
 
 inline send_copy(copy_index, sent_fragments, proxy_index, diversion_quorum) {
   copies[copy_index].fragments_in_flight = sent_fragments;
@@ -97,19 +101,39 @@ inline receive_fragment(allows_partial_ack) {
 #define HAS_QUORUM (GATEWAY.diverting_proxies == 3)
 #endif
 
+#ifdef WITHOUT_I13_SUCCESSOR
+#define IS_SUCCESSOR true
+#else
+#define IS_SUCCESSOR (target == SUCCESSOR)
+#endif
+
+#ifdef WITHOUT_I13_OTHER_FENCE
+#define HAS_OTHER_FENCE (fencing_proxies != 0)
+#else
+#define HAS_OTHER_FENCE (fencing_proxies & 1 << (1 - COPY.proxy))
+#endif
+
 inline receive_diverted_fragment() {
   GATEWAY.diverting_proxies = GATEWAY.diverting_proxies | (fragment == LAST_INDEX) << COPY.proxy;
   if
-  :: fragment != LAST_INDEX || HAS_QUORUM -> receive_fragment(ACKS_DIVERTED_FRAGMENTS)
-  :: else
+  :: fragment != LAST_INDEX || HAS_QUORUM || (IS_SUCCESSOR && HAS_OTHER_FENCE) ->
+    receive_fragment(ACKS_DIVERTED_FRAGMENTS)
+  :: fragment == LAST_INDEX && !HAS_QUORUM
   fi
 }
+
+/* A fence applies to the two first copies, which have a succession. */
+#ifdef WITHOUT_I13_FENCE
+#define IS_FENCED false
+#else
+#define IS_FENCED (COPY.quorum == 2 && fencing_proxies & 1 << COPY.proxy)
+#endif
 
 /* `target` is the named gateway if the proxy can use it, and otherwise its first offer. */
 inline relay_fragment() {
   if
-  :: target == COPY.gateway || COPY.quorum == 1 -> receive_fragment(true)
-  :: target != COPY.gateway && COPY.quorum == 2 -> receive_diverted_fragment()
+  :: (target == COPY.gateway && !IS_FENCED) || COPY.quorum == 1 -> receive_fragment(true)
+  :: (target != COPY.gateway || IS_FENCED) && COPY.quorum == 2 -> receive_diverted_fragment()
   :: else
   fi
 }
@@ -127,6 +151,7 @@ inline send_first_transmission() {
   :: send_copy(0, ALL_FRAGMENTS, 0, 2);
     send_copy(1, ALL_FRAGMENTS, 1, 2);
     may_repair = true;
+    select (fencing_proxies : 0 .. 3);
 #ifdef WITHOUT_I13_ONE_NAME
     /* Each proxy selects a gateway by itself, as for a phone that sends no GATEWAY_NAME. */
     copies[1].gateway = NAMED_GATEWAY + 1

@@ -240,7 +240,6 @@ void Client::set_destination(ByteView message, const Destination& destination) {
   destinations->set_value(hash_message(message), destination);
 }
 
-// Every copy of a message names the gateway of its first transmission (I13).
 void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission& transmission) {
   if (!current_flow_) return;
   if (transmission.timeout_count == kTimeoutsBeforeMtuCheck &&
@@ -249,14 +248,7 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
   }
   gateway_name_.reset();
   if (!transmission.gateway_id) return;
-  const bool is_first =
-      !transmission.has_timed_out && transmission.kind != TransmissionKind::kRepair;
-  const bool may_divert = is_first || (transmission.has_timed_out &&
-                                       may_divert_retransmission(
-                                           current_flow_->get_route_table(), transmission.proxy_id,
-                                           *transmission.gateway_id, transmission.timeout_count));
-  gateway_name_ = {*transmission.gateway_id, may_divert ? transmission.copy_count : std::uint8_t{0},
-                   !is_first, transmission.priority};
+  gateway_name_ = make_gateway_name(current_flow_->get_route_table(), transmission);
 }
 
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {

@@ -19,6 +19,42 @@ GatewayId select_gateway(const RouteTable& routes, const RouteIndexes& ranked, c
   return GatewayId{};
 }
 
+// Returns whether `proxy_id` may give a retransmission to another gateway than `gateway_id`, which
+// may have delivered the message. A proxy on the smaller side of a partition lacks running
+// gateways.
+bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
+                               int timeout_count) {
+  bool has_better_route = false;
+  for (const Route& route : routes) {
+    const Path& path = route.path;
+    if (route.entry.proxy_id != proxy_id) {
+      const bool may_work =
+          path.timeout_count == 0 ||
+          (timeout_count < PeerRoutes::kLastResortTimeoutCount && path.missed_round_count == 0);
+      has_better_route |=
+          route.is_planned && may_work && !path.is_unavailable && path.offers_gateway(gateway_id);
+    } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
+      return true;
+    }
+  }
+  return !has_better_route;
+}
+
+// Both copies must have one successor, so it comes from the same route's offer in both.
+Succession make_succession(const RouteTable& routes, const Transmission& transmission) {
+  GatewayId successor_id{};
+  ShortEpoch other_epoch{};
+  for (const Route& route : routes) {
+    const bool is_other = route.entry.proxy_id == transmission.other_proxy_id;
+    if (is_other) other_epoch = shorten_epoch(route.entry.epoch);
+    if ((is_other || route.entry.proxy_id == transmission.proxy_id) && route.path.offer) {
+      const auto& offered_ids = route.path.offer->gateway_ids;
+      successor_id = offered_ids[offered_ids[0] == transmission.gateway_id ? 1 : 0];
+    }
+  }
+  return successor_id == GatewayId{} ? Succession{} : Succession::make(successor_id, other_epoch);
+}
+
 }  // namespace
 
 Standing get_standing(const Route& route) {
@@ -91,23 +127,22 @@ bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, Gat
   });
 }
 
-// A proxy that may be on the smaller side of a partition lacks gateways that are still running.
-bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
-                               int timeout_count) {
-  bool has_better_route = false;
-  for (const Route& route : routes) {
-    const Path& path = route.path;
-    if (route.entry.proxy_id != proxy_id) {
-      const bool may_work =
-          path.timeout_count == 0 ||
-          (timeout_count < PeerRoutes::kLastResortTimeoutCount && path.missed_round_count == 0);
-      has_better_route |=
-          route.is_planned && may_work && !path.is_unavailable && path.offers_gateway(gateway_id);
-    } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
-      return true;
-    }
+GatewayNameFrame make_gateway_name(const RouteTable& routes, const Transmission& transmission) {
+  GatewayNameFrame name{.gateway_id = *transmission.gateway_id, .priority = transmission.priority};
+  name.is_retransmission =
+      transmission.has_timed_out || transmission.kind == TransmissionKind::kRepair;
+  if (name.is_retransmission) {
+    const bool may_divert = transmission.has_timed_out &&
+                            may_divert_retransmission(routes, transmission.proxy_id,
+                                                      name.gateway_id, transmission.timeout_count);
+    name.diversion_quorum = may_divert ? 1 : 0;
+  } else if (transmission.other_proxy_id) {
+    name.diversion_quorum = 2;
+    name.succession = make_succession(routes, transmission);
+  } else {
+    name.diversion_quorum = 1;
   }
-  return !has_better_route;
+  return name;
 }
 
 }  // namespace sigedge::client

@@ -30,9 +30,8 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
 // Returns false if the offers show that no first copy on `selected` can reach `gateway_id`.
 bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id);
 
-// Returns whether `proxy_id` may give a retransmission to another gateway than `gateway_id`, which
-// may have delivered the message.
-bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id,
-                               int timeout_count);
+// Every copy of a message names the gateway of its first transmission (I13). Requires
+// transmission.gateway_id.
+GatewayNameFrame make_gateway_name(const RouteTable& routes, const Transmission& transmission);
 
 }  // namespace sigedge::client

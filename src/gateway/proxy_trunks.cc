@@ -58,6 +58,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   trunk.revocation_digest = status.revocation_digest;
   compare_revocations(trunk);
   trunk.is_busy = status.is_busy;
+  trunk.epoch = status.epoch;
   cluster_ = trunk.cluster = status.cluster;
   cluster_zone_count_ = std::max(cluster_zone_count_, cluster_.zone_count);
   joined_at_ = std::min(joined_at_, now + timing::kJoinPropagationTime);
@@ -194,6 +195,13 @@ void ProxyTrunks::set_demotions(TrunkId trunk_id, std::vector<Demotion> demotion
 
 bool ProxyTrunks::is_avoided(GatewayId gateway_id) const {
   return std::ranges::count(majority_report_.demotions, gateway_id, &Demotion::gateway_id) != 0;
+}
+
+bool ProxyTrunks::has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const {
+  return std::ranges::any_of(proxies_, [&](const auto& entry) {
+    const Trunk* trunk = find_trunk(entry.first, endpoint);
+    return trunk != nullptr && trunk->epoch == epoch;
+  });
 }
 
 // Only an avoided gateway's fragments have a faster way.

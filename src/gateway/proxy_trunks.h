@@ -95,6 +95,12 @@ class ProxyTrunks {
   }
   // Returns whether most proxy workers have demoted the gateway.
   [[nodiscard]] bool is_avoided(GatewayId gateway_id) const;
+  // Returns whether it is avoided, but still answers most of them.
+  [[nodiscard]] bool is_slow(GatewayId gateway_id) const {
+    return std::ranges::count(majority_report_.demotions, Demotion{gateway_id, false}) != 0;
+  }
+  // Returns whether a proxy worker of `endpoint` with that epoch has a trunk.
+  [[nodiscard]] bool has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const;
   // Returns whether any proxy reports more members than have a trunk.
   [[nodiscard]] bool may_lack_proxy() const { return proxies_.size() < max_proxy_count_; }
 
@@ -125,6 +131,7 @@ class ProxyTrunks {
     MonotonicTime last_answered_at;
     std::vector<Detour> detours;
     ClusterSummary cluster;  // From the latest ProxyStatus.
+    ShortEpoch epoch{};      // Likewise; 0 if it has none.
     PingMeter pings;
     std::uint64_t capacity_version = 0;  // Of its latest CapacityReport.
     std::uint64_t revocation_digest = 0;

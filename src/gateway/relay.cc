@@ -130,8 +130,10 @@ void Relay::handle_timeout(MonotonicTime now) {
       trunks->answer_delayed_heartbeats(make_status());
     }
     locator_.remove_unused_states(now);
-    diversions_.remove_expired(now);
-    if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
+    if (clock_.is_set()) {
+      diversions_.remove_expired(now, clock_.get_time(now));
+      receiver_.forget_expired(clock_.get_time(now));
+    }
   }
   sender_.handle_timeout(now);
   for (const EndpointId& endpoint : std::exchange(endpoints_without_trunks_, {})) {
@@ -334,6 +336,7 @@ void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   if (listener_trunks_.has_trunk(trunk_id)) return handle_listener_status(trunk_id, status);
   if (!trunks_.identify_trunk(now_, trunk_id, status)) return trunks_.close_trunk(now_, trunk_id);
+  diversions_.record_fences(status);
   if (!clock_.is_set()) status_.min_deadline = compute_join_deadline(status.cluster_time);
   const ClusterTime previous_time = clock_.is_set() ? clock_.get_time(now_) : ClusterTime{};
   clock_.add_sample(now_, static_cast<std::uint64_t>(status.proxy_id), status.cluster_time);
@@ -380,7 +383,7 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
     locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    if (!try_return_fragment(trunk_id, relayed, *fragment))
+    if (!try_return_fragment(trunk_id, message, *fragment))
       handle_fragment(proxy_id, message, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);

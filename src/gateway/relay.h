@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "gateway/congestion_detector.h"
+#include "gateway/diversion_quorum.h"
 #include "gateway/endpoint_locator.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
@@ -152,8 +153,9 @@ class Relay final : private SenderLink {
   void forward_location(const LocationNotice& notice);
   // Requires find_relayed_frame(message).
   void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
-  bool try_return_fragment(TrunkId trunk_id, const RelayedFrame& relayed,
+  bool try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
                            const FragmentFrame& fragment);
+  [[nodiscard]] bool is_successor(const RelayedFrame& relayed, const FragmentFrame& fragment) const;
   bool admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                const FragmentFrame& fragment);
   void handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
@@ -176,8 +178,7 @@ class Relay final : private SenderLink {
   CongestionDetector congestion_;
   std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
-  // The first proxy that has diverted the last fragment of a message.
-  ExpiringMap<PeerMessageId, ProxyId> diversions_{timing::kMaxTakeoverDelay};
+  DiversionQuorum diversions_;
   ClusterClock clock_;  // Set before any trunk is identified.
   std::optional<MonotonicTime> stepped_back_at_;
   GatewayStatus status_;

@@ -37,33 +37,41 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
 }
 
 // A copy of a complete message is only acknowledged, however late it is.
-bool Relay::try_return_fragment(TrunkId trunk_id, const RelayedFrame& relayed,
+bool Relay::try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
                                 const FragmentFrame& fragment) {
+  const RelayedFrame& relayed = *find_relayed_frame(message);
   if (!relayed.return_request) return false;
+  const ReturnRequest& request = *relayed.return_request;
   ProxyTrunks& trunks = find_trunks(trunk_id);
-  if (!trunks.is_late(now_, trunk_id, *relayed.return_request, get_gateway_id()) ||
+  // The other copy cannot come, and a slow gateway is faster than the phone's timeout.
+  const bool needs_named_gateway =
+      std::holds_alternative<DivertedFrame>(message) && request.succession.is_set() &&
+      trunks.is_slow(request.named_gateway) &&
+      !trunks.has_epoch(request.succession.get_other_epoch(get_gateway_id()), relayed.endpoint) &&
+      !is_successor(relayed, fragment);
+  if ((!needs_named_gateway && !trunks.is_late(now_, trunk_id, request, get_gateway_id())) ||
       receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
     return false;
   }
-  trunks.return_frame(trunk_id, relayed);
+  RelayedFrame returned = relayed;
+  if (needs_named_gateway) returned.return_request->diversion_quorum = 0;
+  trunks.return_frame(trunk_id, returned);
   ++statistics_.returned_fragment_count;
   return true;
 }
 
-// Once two proxies have diverted the last fragment, the named gateway can complete neither copy.
+bool Relay::is_successor(const RelayedFrame& relayed, const FragmentFrame& fragment) const {
+  return relayed.return_request &&
+         diversions_.is_successor(get_gateway_id(), relayed.endpoint, fragment.deadline,
+                                  *relayed.return_request);
+}
+
 bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                     const FragmentFrame& fragment) {
   ++statistics_.diverted_fragment_count;
-  if (fragment.index + 1 != fragment.count ||
-      receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
-    return true;
-  }
-  const PeerMessageId id{relayed.endpoint, fragment.message_id};
-  if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
-    return *first_proxy_id != proxy_id;
-  }
-  diversions_.set_value(id, proxy_id);
-  return false;
+  return fragment.index + 1 != fragment.count || is_successor(relayed, fragment) ||
+         receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline}) ||
+         diversions_.record_last_fragment(relayed.endpoint, fragment.message_id, proxy_id);
 }
 
 void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,

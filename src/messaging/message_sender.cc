@@ -409,15 +409,18 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
                                              now - message.first_sent_at.value_or(now)));
     send_copy(message, *first_proxy,
               is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission,
-              second_proxy ? 2 : 1);
+              second_proxy);
   }
-  if (second_proxy) send_copy(message, *second_proxy, TransmissionKind::kSecondCopy, 2);
+  if (second_proxy) {
+    send_copy(message, *second_proxy, TransmissionKind::kSecondCopy,
+              message.current_proxies.front());
+  }
   if (is_first) message.sampled_proxies = message.current_proxies;
   return true;
 }
 
 void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,
-                              std::uint8_t copy_count) {
+                              std::optional<ProxyId> other_proxy_id) {
   if (kind == TransmissionKind::kRetransmission) ++retransmission_count_;
   if (kind == TransmissionKind::kSecondCopy) ++second_copy_count_;
   ++message.forwarded_copy_count;
@@ -427,7 +430,7 @@ void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, Transmi
   if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
   link_.handle_transmission(
       message.peer, {kind, proxy_id, message.number, message.content, message.timeout_count,
-                     message.has_timed_out, copy_count, message.gateway_id, message.priority});
+                     message.has_timed_out, other_proxy_id, message.gateway_id, message.priority});
   send_missing_fragments(message, proxy_id);
 }
 

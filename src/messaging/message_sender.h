@@ -45,8 +45,8 @@ struct Transmission {
   ByteView message;
   int timeout_count = 0;  // 0 for a repair.
   bool has_timed_out = false;
-  std::uint8_t copy_count = 1;  // Of the copies in flight, once this one and its twin are sent.
-  std::optional<GatewayId> gateway_id;  // From SenderLink::select_gateway().
+  std::optional<ProxyId> other_proxy_id;  // Of the other copy, if two are in flight.
+  std::optional<GatewayId> gateway_id;    // From SenderLink::select_gateway().
   MessagePriority priority{};
 };
 
@@ -219,7 +219,7 @@ class MessageSender {
   // it has tried every route.
   bool try_next_routes(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
   void send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,
-                 std::uint8_t copy_count);
+                 std::optional<ProxyId> other_proxy_id);
   void send_missing_fragments(const PendingMessage& message, ProxyId proxy_id);
   // Returns whether `proxy_id` was one of the message's current proxies.
   bool remove_current_proxy(PendingMessage& message, ProxyId proxy_id);

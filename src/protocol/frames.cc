@@ -72,6 +72,7 @@ struct FrameBodyWriter {
     writer.write_u8(frame.diversion_quorum);
     write_flag(writer, frame.is_retransmission);
     writer.write_u8(static_cast<std::uint8_t>(frame.priority));
+    frame.succession.write_to(writer);
   }
   void operator()(const RenewFrame& /*frame*/) const {}
   void operator()(const RefusalFrame& frame) const { writer.write_u64(frame.message_number); }
@@ -233,7 +234,8 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
     case GatewayNameFrame::kType:
       frames.emplace_back(
           GatewayNameFrame{GatewayId{body.read_u32()}, body.read_u8(), read_flag(body),
-                           std::min(MessagePriority{body.read_u8()}, MessagePriority::kNewCall)});
+                           std::min(MessagePriority{body.read_u8()}, MessagePriority::kNewCall),
+                           Succession::read_from(body)});
       body.read_remaining();
       break;
     case RefusalFrame::kType:
@@ -251,6 +253,18 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
 }
 
 }  // namespace
+
+ShortEpoch shorten_epoch(const Epoch& epoch) {
+  return ShortEpoch{ByteReader(ByteView(epoch.bytes).last(4)).read_u32()};
+}
+
+Succession Succession::read_from(ByteReader& reader) {
+  return {reader.peek_remaining().size() >= sizeof(value) ? reader.read_u32() : 0};
+}
+
+void Succession::write_to(ByteWriter& writer) const {
+  if (is_set()) writer.write_u32(value);
+}
 
 MtuProbeFrame make_mtu_probe(Direction direction) {
   static constexpr PlaintextBuffer kPadding{};

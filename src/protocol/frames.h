@@ -164,6 +164,29 @@ struct GatewayOfferFrame {
   friend bool operator==(const GatewayOfferFrame&, const GatewayOfferFrame&) = default;
 };
 
+// The last four bytes of an Epoch.
+enum class ShortEpoch : std::uint32_t {};
+ShortEpoch shorten_epoch(const Epoch& epoch);
+
+// In each of a message's two first copies: the successor of the named gateway, and the epoch of the
+// other copy's route. That copy is not needed at the successor if its proxy has fenced the named
+// gateway (I13). A full datagram has room only for their XOR, from which the successor alone gets
+// a real epoch.
+struct Succession {
+  static Succession make(GatewayId successor_id, ShortEpoch other_epoch) {
+    return {static_cast<std::uint32_t>(successor_id) ^ static_cast<std::uint32_t>(other_epoch)};
+  }
+  [[nodiscard]] ShortEpoch get_other_epoch(GatewayId successor_id) const {
+    return ShortEpoch{value ^ static_cast<std::uint32_t>(successor_id)};
+  }
+  [[nodiscard]] bool is_set() const { return value != 0; }
+  // It is the optional last field of a body.
+  static Succession read_from(ByteReader& reader);
+  void write_to(ByteWriter& writer) const;
+
+  std::uint32_t value = 0;
+};
+
 // Uplink, beside a FragmentFrame: which gateway may deliver its message (I13).
 struct GatewayNameFrame {
   static constexpr std::uint8_t kType = 0x13;
@@ -174,6 +197,7 @@ struct GatewayNameFrame {
   std::uint8_t diversion_quorum = 0;
   bool is_retransmission = false;
   MessagePriority priority{};
+  Succession succession;
 };
 
 // Downlink: the phone should obtain a new flow now.

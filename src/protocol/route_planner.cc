@@ -155,6 +155,12 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteReque
     if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
   }
   plan.route_count = plan.proxy_ids.size();
+  if (plan.route_count == kRouteCount && !request.gateway_zone.empty()) {
+    auto* const last = std::ranges::find(
+        plan.proxy_ids, request.gateway_zone,
+        [&](ProxyId proxy_id) -> std::string_view { return members_.at(proxy_id).zone; });
+    if (last != plan.proxy_ids.end()) std::rotate(last, last + 1, plan.proxy_ids.end());
+  }
   // A phone whose routes all fail then finds the first proxy that returns.
   add_proxies(ranked, kRouteCount);
   add_proxies(lost, kRouteCount);

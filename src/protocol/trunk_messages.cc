@@ -35,6 +35,8 @@ enum class ExtensionType : std::uint8_t {
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
   kHolder = 0x48,
+  kEpoch = 0x58,
+  kFence = 0x59,
 };
 
 void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
@@ -182,6 +184,16 @@ struct TrunkExtensionWriter {
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
     write_header(ExtensionType::kRevocationDigest, 8);
     writer.write_u64(status.revocation_digest);
+    if (status.epoch != ShortEpoch{}) {
+      write_header(ExtensionType::kEpoch, 4);
+      writer.write_u32(static_cast<std::uint32_t>(status.epoch));
+    }
+    for (const GatewayFence& fence : status.fences) {
+      write_header(ExtensionType::kFence, 20);
+      writer.write_u32(static_cast<std::uint32_t>(fence.gateway_id));
+      writer.write_time(fence.min_deadline);
+      writer.write_time(fence.max_deadline);
+    }
   }
   void operator()(const GatewayStatus& status) const {
     write_header(ExtensionType::kZone, status.zone.size());
@@ -209,11 +221,12 @@ struct TrunkExtensionWriter {
       writer.write_u16(relayed.phone_address->port);
     }
     if (const auto& request = relayed.return_request) {
-      write_header(ExtensionType::kReturnRequest, 14);
+      write_header(ExtensionType::kReturnRequest, request->succession.is_set() ? 18 : 14);
       encode_monotonic_time(writer, request->sent_at);
       writer.write_u32(static_cast<std::uint32_t>(request->named_gateway));
       writer.write_u8(request->diversion_quorum);
       writer.write_u8(static_cast<std::uint8_t>(request->priority));
+      request->succession.write_to(writer);
     }
     write_flow_fields(relayed);
   }
@@ -258,6 +271,11 @@ struct TrunkExtensionReader {
       status.is_busy = true;
     } else if (type == ExtensionType::kRevocationDigest) {
       status.revocation_digest = value.read_u64();
+    } else if (type == ExtensionType::kEpoch) {
+      status.epoch = ShortEpoch{value.read_u32()};
+    } else if (type == ExtensionType::kFence) {
+      status.fences.push_back({GatewayId{value.read_u32()}, value.read_time(), value.read_time()});
+      if (status.fences.size() > GatewayFence::kMaxCount) value.set_failed();
     }
   }
   void operator()(GatewayStatus& status) const {
@@ -275,7 +293,8 @@ struct TrunkExtensionReader {
     read_flow_field(relayed);
     if (type == ExtensionType::kReturnRequest) {
       relayed.return_request = {decode_monotonic_time(value), GatewayId{value.read_u32()},
-                                value.read_u8(), MessagePriority{value.read_u8()}};
+                                value.read_u8(), MessagePriority{value.read_u8()},
+                                Succession::read_from(value)};
       if (relayed.return_request->priority > MessagePriority::kNewCall) value.set_failed();
     }
     if (type == ExtensionType::kPhoneAddress) {

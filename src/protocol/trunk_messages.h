@@ -42,6 +42,21 @@ constexpr bool is_minority(std::size_t heard_zone_count, std::size_t zone_count)
   return 2 * heard_zone_count < zone_count;
 }
 
+// A proxy worker's promise that the gateway gets only DivertedFrames of the first copies that have
+// a Succession and a deadline in the range. It holds for the worker's epoch, also after its
+// failure.
+struct GatewayFence {
+  static constexpr std::size_t kMaxCount = 32;  // In one ProxyStatus.
+
+  GatewayId gateway_id{};
+  ClusterTime min_deadline;
+  ClusterTime max_deadline;
+
+  [[nodiscard]] bool covers(ClusterTime deadline) const {
+    return deadline > min_deadline && deadline <= max_deadline;
+  }
+};
+
 // Proxy to gateway: the first message and the heartbeat.
 struct ProxyStatus {
   static constexpr std::uint8_t kType = 0x11;
@@ -55,6 +70,8 @@ struct ProxyStatus {
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
   std::uint64_t revocation_digest = 0;  // Revocations::digest.
   std::optional<RouteCapacity> capacity;
+  ShortEpoch epoch{};
+  std::vector<GatewayFence> fences;
 };
 
 struct GatewayWorkerId {
@@ -96,6 +113,7 @@ struct ReturnRequest {
   GatewayId named_gateway{};
   std::uint8_t diversion_quorum = 0;
   MessagePriority priority{};
+  Succession succession;
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.
@@ -116,7 +134,7 @@ struct RelayedFrame {
   // instead of holding it, so that the gateway can know that the message was not sent.
   bool needs_live_path = false;
 
-  std::optional<ReturnRequest> return_request;  // Only if the proxy has another gateway.
+  std::optional<ReturnRequest> return_request;  // Unless the named gateway is the only one.
 };
 
 // Gateway to proxy.

@@ -20,11 +20,12 @@ void GatewayMonitor::add_trunk(TrunkId trunk_id, GatewayId gateway_id) {
   gateways_[gateway_id].trunks.push_back({.id = trunk_id});
 }
 
-void GatewayMonitor::remove_trunk(TrunkId trunk_id) {
-  Gateway* gateway = find_trunk(trunk_id).first;
-  if (gateway == nullptr) return;
-  std::erase_if(gateway->trunks, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
-  std::erase_if(gateways_, [](const auto& entry) { return entry.second.trunks.empty(); });
+std::optional<GatewayId> GatewayMonitor::remove_trunk(TrunkId trunk_id) {
+  for (auto& [id, gateway] : gateways_) {
+    std::erase_if(gateway.trunks, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+    if (gateway.trunks.empty()) return gateways_.extract(id).key();
+  }
+  return std::nullopt;
 }
 
 void GatewayMonitor::handle_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply) {

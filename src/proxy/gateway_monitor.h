@@ -25,7 +25,8 @@ class GatewayMonitor {
 
   // Has no effect on a known trunk.
   void add_trunk(TrunkId trunk_id, GatewayId gateway_id);
-  void remove_trunk(TrunkId trunk_id);
+  // Returns its gateway, if that has no other trunk.
+  std::optional<GatewayId> remove_trunk(TrunkId trunk_id);
   void handle_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply);
   void handle_report(MonotonicTime now, TrunkId trunk_id, const DemotionReport& report);
   // Of the messages that the gateway worker has read, and not yet sent to the core.

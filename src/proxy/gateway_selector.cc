@@ -117,6 +117,16 @@ std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& end
   return std::nullopt;
 }
 
+std::string_view GatewaySelector::find_zone(GatewayId gateway_id) const {
+  for (const Gateway& gateway : gateways_) {
+    if (!has_several_zones_ || make_gateway_id(gateway.process_id) != gateway_id) continue;
+    for (const LiveTrunk* trunk : gateway.trunks_by_worker) {
+      if (trunk != nullptr) return trunk->second.zone;
+    }
+  }
+  return {};
+}
+
 GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& endpoint,
                                                              ClusterTime deadline) const {
   Candidates candidates;

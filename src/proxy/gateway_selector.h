@@ -51,6 +51,7 @@ class GatewaySelector {
   [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const;
   [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint,
                                                           GatewayId gateway_id) const;
+  [[nodiscard]] std::string_view find_zone(GatewayId gateway_id) const;
   [[nodiscard]] std::size_t get_trunk_count() const { return statuses_.size(); }
   [[nodiscard]] std::size_t get_zone_count() const { return placement_.get_zone_count(); }
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {

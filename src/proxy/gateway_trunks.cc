@@ -27,7 +27,9 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   Trunk* trunk = find_trunk(trunk_id);
   if (trunk == nullptr) return;
   trunk->last_heard_at = now;
-  monitor_.add_trunk(trunk_id, make_gateway_id(status.worker.process_id));
+  const GatewayId gateway_id = make_gateway_id(status.worker.process_id);
+  monitor_.add_trunk(trunk_id, gateway_id);
+  fences_.record_return(gateway_id);
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
   selector_.update_avoidance(monitor_);
   update_serving(now);
@@ -46,11 +48,14 @@ void GatewayTrunks::handle_demotion_report(MonotonicTime now, TrunkId trunk_id,
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
-  monitor_.remove_trunk(trunk_id);
+  if (const std::optional<GatewayId> lost_id = monitor_.remove_trunk(trunk_id)) {
+    fences_.record_loss(*lost_id, compute_new_deadline());
+  }
   selector_.remove_trunk(trunk_id);
   selector_.update_avoidance(monitor_);
   needs_detour_report_ = true;
   if (count_live_trunks() != 0) return;
+  fences_.discard_losses();
   is_serving_ = false;
   serving_deadline_ = kNoDeadline;
 }
@@ -63,6 +68,7 @@ void GatewayTrunks::close_trunk(TrunkId trunk_id) {
 void GatewayTrunks::close_all_trunks() {
   held_fragments_.clear();
   for (const Trunk& trunk : std::exchange(trunks_, {})) close_trunk(trunk.id);
+  fences_ = {};
 }
 
 void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
@@ -112,8 +118,10 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
   const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   relayed.is_first_transmission = !name.is_retransmission;
   GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
-  if (choices.size() > 1) {
-    relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority};
+  if (std::ranges::count(choices, name.gateway_id, &GatewayChoice::gateway_id) !=
+      std::ssize(choices)) {
+    relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority,
+                              name.succession};
   }
   FragmentRelay result{.needs_offer =
                            stated_name != nullptr && fragment.index + 1 == fragment.count &&
@@ -156,7 +164,7 @@ void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id,
   const auto* fragment = find_frame<FragmentFrame>(frames);
   if (!reader.is_valid() || fragment == nullptr) return;
   const GatewayNameFrame name{request.named_gateway, request.diversion_quorum,
-                              !relayed.is_first_transmission, request.priority};
+                              !relayed.is_first_transmission, request.priority, request.succession};
   send_fragment(now, flow_id, relayed, *fragment, name,
                 selector_.list_choices(relayed.endpoint, fragment->deadline));
 }
@@ -200,6 +208,10 @@ GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const Flow
     may_send = is_admitted();
     if (may_send) trunk = find_trunk(route.gateway->trunk_id);
   }
+
+  route.needs_other_copy |=
+      name.succession.is_set() &&
+      fences_.is_fenced(name.gateway_id, fragment.deadline, compute_new_deadline());
 
   FragmentOutcome outcome{flow_id};
   if (!may_send) {
@@ -248,6 +260,8 @@ ClusterTime GatewayTrunks::compute_new_deadline() const {
 void GatewayTrunks::set_own_status(const ProxyStatus& own_status) {
   own_status_ = own_status;
   own_status_.cluster.zone_count = selector_.get_zone_count();
+  fences_.update_fences(compute_new_deadline(), own_status.cluster.keepalive_interval);
+  own_status_.fences = fences_.get_fences();
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

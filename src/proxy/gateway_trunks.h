@@ -9,6 +9,7 @@
 #include "protocol/route_planner.h"
 #include "protocol/trunk_writer.h"
 #include "proxy/diversion_policy.h"
+#include "proxy/gateway_fences.h"
 #include "proxy/gateway_selector.h"
 #include "proxy/uplink_admission.h"
 
@@ -44,6 +45,7 @@ class GatewayTrunks {
   void handle_demotion_report(MonotonicTime now, TrunkId trunk_id, const DemotionReport& report);
   void remove_trunk(TrunkId trunk_id);
   void close_trunk(TrunkId trunk_id);
+  // The worker must have left its epoch.
   void close_all_trunks();
 
   // Sends the heartbeats that are due, and closes silent trunks.
@@ -65,6 +67,10 @@ class GatewayTrunks {
   void forward_frame(const DetouredFrame& detoured);
 
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint) const;
+  // Returns an empty name if the gateway is unknown, or if all gateways are in one zone.
+  [[nodiscard]] std::string_view find_zone(GatewayId gateway_id) const {
+    return selector_.find_zone(gateway_id);
+  }
   [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const {
     return selector_.find_sender_trunk(sender_instance);
   }
@@ -129,6 +135,7 @@ class GatewayTrunks {
   GatewayMonitor monitor_;
   GatewaySelector selector_;
   DiversionPolicy policy_{monitor_};
+  GatewayFences fences_;
   std::vector<HeldFragment> held_fragments_;
   std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.

@@ -400,7 +400,8 @@ ProxyStatus Worker::make_status() const {
                              .keepalive_interval = options_.keepalive.interval},
           .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
           .revocation_digest = view_.revocations->digest,
-          .capacity = capacity_};
+          .capacity = capacity_,
+          .epoch = shorten_epoch(epoch_)};
 }
 
 }  // namespace sigedge::proxy

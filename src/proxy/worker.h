@@ -135,7 +135,7 @@ class Worker {
 
   // worker_routes.cc: plans, and unprompted datagrams.
   void add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
-                         FrameList& reply);
+                         GatewayId offered_id, FrameList& reply);
   void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   void use_restored_hint(const EndpointId& endpoint, ByteView frame);

@@ -209,7 +209,13 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
   if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
   }
-  if (flow.is_validated_path(source)) add_route_updates(flow, frames, is_new_path, reply);
+  const auto* status = find_frame<PhoneStatusFrame>(frames);
+  const bool is_quiet = status != nullptr && status->is_quiet;
+  const GatewayOfferFrame offer =
+      is_quiet ? GatewayOfferFrame{} : trunks_.make_offer(flow.endpoint);
+  if (flow.is_validated_path(source)) {
+    add_route_updates(flow, frames, is_new_path, offer.gateway_ids.front(), reply);
+  }
   const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
   if (flow.key_state == KeyState::kSuperseded && overload_.get_level() == ShedLevel::kNothing &&
       renewal_limiter_.try_acquire(
@@ -217,13 +223,11 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
           worker_count)) {
     reply.emplace_back(RenewFrame{});
   }
-  const auto* status = find_frame<PhoneStatusFrame>(frames);
-  if (status != nullptr && status->is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint))
-    return;
+  if (is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
 
   reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
                                          cluster_time_, is_checked_path(flow, source)});
-  reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  reply.emplace_back(is_quiet ? trunks_.make_offer(flow.endpoint) : offer);
 }
 
 // Returns the reply. A draining worker still relays, so it need not make the phone resend.

@@ -16,7 +16,7 @@ constexpr Duration kRenewalNoticeDelay = 1ms;
 }  // namespace
 
 void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
-                               FrameList& reply) {
+                               GatewayId offered_id, FrameList& reply) {
   const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->list_digest;
   const auto* report = find_frame<RouteReportFrame>(frames);
   const auto* status = find_frame<PhoneStatusFrame>(frames);
@@ -41,6 +41,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
 
   request.is_isolated = !trunks_.is_serving() || trunks_.is_minority(flow.endpoint);
   request.is_congested = peers_.is_link_unreliable() && !is_draining_;
+  request.gateway_zone = trunks_.find_zone(offered_id);
   request.draw = compute_admission_draw(
       flow.endpoint,
       cluster_time_.time_since_epoch() / timing::compute_round_period(options_.keepalive.interval));

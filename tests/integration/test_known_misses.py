@@ -78,6 +78,7 @@ def expect_miss(reason, is_strict=False):
         "congestion/network-outage-10x-messages",
         "congestion/network-outage-six-proxies",
         "congestion/small/gateway-overload",
+        "gateways/gateway-then-zone",
         "cores/mass-registration",
         "cores/slow-core",
         "overload/pbx-steps",

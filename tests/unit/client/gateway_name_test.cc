@@ -67,6 +67,20 @@ TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
   }
 }
 
+TEST_F(GatewayNameTest, EachCopyNamesTheSameSuccessorAndTheEpochOfTheOther) {
+  proxies[1].epoch.bytes.back() = 9;
+  connect_phone();
+  run_for(1s);
+  send_offers({GatewayId{2}, GatewayId{3}, GatewayId{4}});
+  send_unprompted(proxies[0], {GatewayOfferFrame{false, {GatewayId{2}, GatewayId{5}}}});
+  run_for(kRtt);
+  send_message();
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(proxies[index].gateway_name.value().succession.get_other_epoch(GatewayId{3}),
+              shorten_epoch(proxies[1 - index].epoch));
+  }
+}
+
 TEST_F(GatewayNameTest, DoesNotResendBeforeTheTimeoutAfterAResync) {
   connect_phone();
   for (Proxy& proxy : proxies) restart_proxy(proxy);

@@ -27,7 +27,9 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
 
   struct ProxyNode final : TrunkOutput {
     ProxyNode(TrunkClusterTest& owner, std::size_t index)
-        : test(owner), zone(std::to_string(index)) {}
+        : test(owner),
+          zone(std::to_string(index)),
+          epoch(static_cast<ShortEpoch>((index + 1) << 8)) {}
 
     bool send_trunk_message(TrunkId trunk_id, ByteView message) override {
       test.packets_.push_back({trunk_id, /*is_uplink=*/true, copy_bytes(message)});
@@ -37,6 +39,7 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
 
     TrunkClusterTest& test;
     const std::string zone;
+    ShortEpoch epoch;
     ProxyId id{};
     proxy::GatewayTrunks trunks{*this, [](const auto& /*outcome*/) {}};
   };
@@ -156,12 +159,19 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
   }
 
   [[nodiscard]] ProxyStatus make_status(const ProxyNode& proxy) const {
-    return {proxy.id, 0, 1, get_cluster_time(), proxy.zone, ClusterSummary{kZoneCount, 2, 30s}};
+    ProxyStatus status{proxy.id,           0,          1,
+                       get_cluster_time(), proxy.zone, ClusterSummary{kZoneCount, 2, 30s}};
+    status.epoch = proxy.epoch;
+    return status;
   }
 
   proxy::GatewayTrunks& get_route_trunks(const Message& message, std::size_t route_index) {
+    return get_route_proxy(message, route_index).trunks;
+  }
+
+  ProxyNode& get_route_proxy(const Message& message, std::size_t route_index) {
     const ProxyId proxy_id = planner_->plan_routes(message.endpoint).proxy_ids[route_index];
-    return std::ranges::find(proxies_, proxy_id, &ProxyNode::id)->trunks;
+    return *std::ranges::find(proxies_, proxy_id, &ProxyNode::id);
   }
 
   void open_trunk(Link& link) {

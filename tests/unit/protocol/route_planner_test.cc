@@ -126,6 +126,16 @@ TEST_F(FleetPlanTest, LowSharesCostThirdRoutesButNoSecondOnes) {
   EXPECT_GT(count_phones(2), kPhoneCount / 2);
 }
 
+TEST_F(FleetPlanTest, ListsTheRouteInTheGatewaysZoneLast) {
+  const RoutePlanner planner(members_);
+  for (const auto& [endpoint, open_ids] : phones_) {
+    const RoutePlan plan =
+        planner.plan_routes(endpoint, {.open_ids = open_ids, .gateway_zone = "1"});
+    ASSERT_TRUE(std::ranges::is_permutation(plan.proxy_ids, open_ids));
+    ASSERT_EQ(planner.get_members().at(plan.proxy_ids.at(2)).zone, "1");
+  }
+}
+
 TEST_F(FleetPlanTest, ListsLostProxiesLastAndPlansOneOnlyIfItIsIsolated) {
   members_.resize(3);
   lose_proxies({1});

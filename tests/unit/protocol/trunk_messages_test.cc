@@ -98,6 +98,18 @@ TEST(TrunkFormatTest, EncodesPingsAndReturnedFrames) {
                   "9e 0010 0e 0e 0000000000000102 00000007 02 01", "E 00");
 }
 
+TEST(TrunkFormatTest, EncodesFenceAndSuccession) {
+  expect_encoding(
+      ProxyStatus{
+          .worker_count = 1, .epoch = ShortEpoch{6}, .fences = {{GatewayId{7}, {}, kTrunkTime}}},
+      "91 003b 01 09 00000000 01 00000000 02 04 00000000 0f 02 0000 22 08 0000000000000000 "
+      "58 04 00000006 59 14 00000007 0000000000000000 0000000000000102",
+      "0000000000000000 0000 0001 0000000000000000");
+  const ReturnRequest request{.succession = Succession::make(GatewayId{0x0300}, ShortEpoch{6})};
+  expect_encoding(DivertedFrame{{.endpoint = kTrunkEndpoint, .return_request = request}},
+                  "98 0014 0e 12 0000000000000000 00000000 00 00 00000306", "E 00");
+}
+
 TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {
   const Bytes encoding = parse_trunk_hex("93 000f 7f 02 aaaa 03 09 0000000000000102 bb E 00 f1f2");
   EXPECT_EQ(encode_message(decode_trunk_message(encoding).value()),

@@ -97,7 +97,8 @@ TEST(TestVectorTest, RouteFramesMatch) {
 
 TEST(FrameSizeTest, GatewayNameFitsBesideAFullFragment) {
   const Bytes content(kFragmentSize);
-  EXPECT_LE(encode_frames({FragmentFrame{.content = content}, GatewayNameFrame{}}).size(),
+  EXPECT_LE(encode_frames({FragmentFrame{.content = content}, GatewayNameFrame{.succession = {1}}})
+                .size(),
             kMaxPlaintextSize);
 }
 
