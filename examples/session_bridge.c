@@ -2,6 +2,8 @@
  * cluster and a SIP stack at 127.0.0.1:STACK_PORT, over UDP from 127.0.0.1:LOCAL_PORT.
  *
  *   session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT
+ *
+ * To log in with a token, CERTIFICATE is "--token", and KEY is the file that has the current one.
  */
 #include <sigedge/sigedge.h>
 #include <stdio.h>
@@ -20,6 +22,7 @@ struct stream {
 };
 
 static sigedge_session* session;
+static const char* token_path;
 static socket_t stack_socket;
 static socket_t udp_sockets[2] = {INVALID_SOCKET, INVALID_SOCKET}; /* Indexed by is_ipv6. */
 static struct stream streams[MAX_STREAM_COUNT];
@@ -100,6 +103,12 @@ static void print_status(void) {
   fflush(stdout);
 }
 
+static void provide_token(void) {
+  char* token = read_file(token_path);
+  sigedge_session_provide_token(session, read_time_us(), token);
+  free(token);
+}
+
 static void perform_event(const sigedge_event* event) {
   switch (event->type) {
     case SIGEDGE_EVENT_MESSAGE:
@@ -107,6 +116,9 @@ static void perform_event(const sigedge_event* event) {
       break;
     case SIGEDGE_EVENT_STATUS_CHANGED:
       print_status();
+      break;
+    case SIGEDGE_EVENT_TOKEN_REQUESTED:
+      provide_token();
       break;
     case SIGEDGE_EVENT_SEND_DATAGRAM:
       send_datagram(event);
@@ -195,14 +207,17 @@ int main(int argc, char** argv) {
         "usage",
         "session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT");
   }
+  const bool uses_token = strcmp(argv[3], "--token") == 0;
+  token_path = argv[4];
   const sigedge_config config = {.struct_size = sizeof config,
                                  .proxies = argv[1],
                                  .service_name = argv[2],
-                                 .certificate = read_file(argv[3]),
-                                 .key = read_file(argv[4]),
+                                 .certificate = uses_token ? NULL : read_file(argv[3]),
+                                 .key = uses_token ? NULL : read_file(argv[4]),
                                  .authority = read_file(argv[5]),
                                  .instance = argv[6],
-                                 .credentials_are_pem = true};
+                                 .credentials_are_pem = true,
+                                 .uses_token = uses_token};
   session = sigedge_session_create(&config, buffer, sizeof buffer);
   if (session == NULL) exit_with_error("cannot create a session", buffer);
 

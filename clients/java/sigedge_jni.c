@@ -7,7 +7,7 @@
 
 #define SESSION_METHOD(type, name) JNIEXPORT type JNICALL Java_org_sigedge_Session_##name
 
-enum { CONFIG_TEXT_COUNT = 5, ERROR_SIZE = 512 };
+enum { CONFIG_TEXT_COUNT = 6, ERROR_SIZE = 512 };
 
 static sigedge_session* to_session(jlong handle) { return (sigedge_session*)(intptr_t)handle; }
 
@@ -34,16 +34,20 @@ static jobject construct_object(JNIEnv* env, const char* class_name, const char*
   return object;
 }
 
-/* `texts` is a direct buffer with CONFIG_TEXT_COUNT terminated strings. */
+/* `texts` is a direct buffer with CONFIG_TEXT_COUNT terminated strings. The last is empty unless
+ * the client uses a token. */
 static sigedge_config read_config(JNIEnv* env, jobject texts) {
-  sigedge_config config = {
-      .struct_size = sizeof config, .credentials_are_pem = true, .signs_asynchronously = true};
-  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies, &config.service_name,
+  sigedge_config config = {.struct_size = sizeof config, .credentials_are_pem = true};
+  const char* login = NULL;
+  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies,     &config.service_name,
                                              &config.certificate, &config.authority,
-                                             &config.instance};
+                                             &config.instance,    &login};
   const char* text = (*env)->GetDirectBufferAddress(env, texts);
   for (int index = 0; index < CONFIG_TEXT_COUNT; ++index, text += strlen(text) + 1)
     *members[index] = text;
+  config.uses_token = *login != '\0';
+  config.signs_asynchronously = !config.uses_token;
+  if (config.uses_token) config.certificate = NULL;
   return config;
 }
 
@@ -134,6 +138,12 @@ SESSION_METHOD(void, completeSignature)
                                      (*env)->GetDirectBufferAddress(env, data), size);
 }
 
+SESSION_METHOD(void, provideToken)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jobject token) {
+  sigedge_session_provide_token(to_session(handle), now,
+                                token != NULL ? (*env)->GetDirectBufferAddress(env, token) : NULL);
+}
+
 SESSION_METHOD(void, notifyStreamClosed)
 (JNIEnv* env, jclass type, jlong handle, jlong now, jlong stream_id, jobject reason) {
   sigedge_session_notify_stream_closed(to_session(handle), now, stream_id,
@@ -145,11 +155,11 @@ SESSION_METHOD(jobject, takeEvent)(JNIEnv* env, jclass type, jlong handle) {
   if (event == NULL) return NULL;
   const sigedge_address* address = &event->destination;
   return construct_object(
-      env, "org/sigedge/Event", "(I[BJ[BJJ[BIII)V", (jint)event->type,
+      env, "org/sigedge/Event", "(I[BJ[BJJ[BIIIZ)V", (jint)event->type,
       copy_to_array(env, event->message, event->message_size), (jlong)event->message_id,
       copy_text(env, event->error), (jlong)event->expiry_time, (jlong)event->stream_id,
       copy_to_array(env, address->ip, address->is_ipv6 ? 16 : 4), (jint)address->port,
-      (jint)event->stall_timeout_ms, (jint)event->max_segment_size);
+      (jint)event->stall_timeout_ms, (jint)event->max_segment_size, (jboolean)event->is_refused);
 }
 
 SESSION_METHOD(jobject, getStatus)(JNIEnv* env, jclass type, jlong handle) {

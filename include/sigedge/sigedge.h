@@ -61,7 +61,7 @@ typedef struct sigedge_config {
   const char* certificate;
   const char* key;
   const char* authority;
-  /* Distinguishes devices that share a certificate identity. Keep it constant across restarts, so
+  /* Distinguishes devices that share an identity. Keep it constant across restarts, so
    * that SIP registrations stay valid. A new client displaces an old one with the same instance. */
   const char* instance;
   /* Whether the three credentials are PEM text instead of paths. */
@@ -74,6 +74,8 @@ typedef struct sigedge_config {
   const uint8_t* instance_id;
   /* Replaces `key` and `sign`, for a slow keystore: see SIGEDGE_EVENT_SIGNATURE_REQUESTED. */
   bool signs_asynchronously;
+  /* Replaces `certificate` and its key: see SIGEDGE_EVENT_TOKEN_REQUESTED. */
+  bool uses_token;
 } sigedge_config;
 
 typedef enum sigedge_state {
@@ -126,9 +128,9 @@ typedef enum sigedge_event_type {
   SIGEDGE_EVENT_STATUS_CHANGED = 3,
   /* A handshake failed or was refused, as `error` describes. The client retries. */
   SIGEDGE_EVENT_HANDSHAKE_FAILED = 4,
-  /* Either side rejected the other's certificate, as `error` describes. The client retries, but
-   * probably needs new credentials. `is_refused` means that the cluster accepted the certificate
-   * and denied its identity, as after a revocation. */
+  /* Either side rejected the other's credential, as `error` describes. The client retries, but
+   * probably needs new credentials. `is_refused` means that the cluster denied the identity, as
+   * after a revocation, or found an unexpired token invalid. */
   SIGEDGE_EVENT_CREDENTIAL_ERROR = 5,
   /* The last event: memory was exhausted, the TLS library failed, or another process owns the
    * client, as `error` describes. Pending sends are abandoned. Close the client and open another.
@@ -160,7 +162,11 @@ typedef enum sigedge_event_type {
   /* Sign the digest in `message` as a sigedge_sign_function does, and pass the result and
      `message_id` to sigedge_complete_signature(), now or later. The current flow continues
      meanwhile. The handshake fails and is retried if the signature takes over a few seconds. */
-  SIGEDGE_EVENT_SIGNATURE_REQUESTED = 14
+  SIGEDGE_EVENT_SIGNATURE_REQUESTED = 14,
+  /* A handshake needs a JWT. Pass it to sigedge_provide_token(), now or within 30 s; the current
+     flow continues meanwhile. It may be a cached one that has not expired, unless `is_refused` says
+     that the previous handshake ended with a credential error. Its identity must not change. */
+  SIGEDGE_EVENT_TOKEN_REQUESTED = 15
 } sigedge_event_type;
 
 /* Members that `type` does not mention are zero. Later versions may append members. */
@@ -227,9 +233,9 @@ SIGEDGE_API void sigedge_notify_network_change(sigedge_client* client);
 SIGEDGE_API void sigedge_notify_wake(sigedge_client* client);
 
 /* Replaces the certificate, key and authority with those of `config`, which must be valid for
- * sigedge_open(). The certificate must have the same identity. The client renews its flow at once,
- * and uses the current one until the new one works. On failure, changes nothing, and sets `error`
- * as sigedge_open() does. */
+ * sigedge_open(). The certificate or token must have the same identity. The client renews its flow
+ * at once, and uses the current one until the new one works. On failure, changes nothing, and sets
+ * `error` as sigedge_open() does. */
 SIGEDGE_API bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* config,
                                          char* error, size_t error_size);
 
@@ -237,6 +243,10 @@ SIGEDGE_API bool sigedge_set_credentials(sigedge_client* client, const sigedge_c
  * then be NULL. The answer to a request whose handshake has ended is ignored. */
 SIGEDGE_API void sigedge_complete_signature(sigedge_client* client, uint64_t message_id,
                                             const void* signature, size_t size);
+
+/* Answers SIGEDGE_EVENT_TOKEN_REQUESTED, and is otherwise ignored. `token` has at most 8,192 bytes,
+ * and is sent only to a verified proxy. NULL fails the handshake, which is then retried. */
+SIGEDGE_API void sigedge_provide_token(sigedge_client* client, const char* token);
 
 /* The result is valid until the next sigedge_get_status() or sigedge_close() on `client`. */
 SIGEDGE_API const sigedge_status* sigedge_get_status(sigedge_client* client);
@@ -295,6 +305,8 @@ SIGEDGE_API bool sigedge_session_set_credentials(sigedge_session* session, int64
 SIGEDGE_API void sigedge_session_complete_signature(sigedge_session* session, int64_t now_us,
                                                     uint64_t message_id, const void* signature,
                                                     size_t size);
+SIGEDGE_API void sigedge_session_provide_token(sigedge_session* session, int64_t now_us,
+                                               const char* token);
 SIGEDGE_API const sigedge_status* sigedge_session_get_status(sigedge_session* session);
 
 /* Returns the library's version, as "MAJOR.MINOR.PATCH". */

@@ -41,10 +41,13 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
   const SecretKey device_key(compute_sha256(
       {to_byte_view("sigedge device"), handshake.instance.bytes, to_byte_view(identity)}));
   connection_options.waits_for_names = true;
-  connection_options.binding_query = sip::BindingQuery{
-      sip::make_identity_uri(identity, "sigedge.invalid"), [device_key](const sip::Uri& contact) {
-        return sip::restore_host_alias(device_key, contact.host_port).has_value();
-      }};
+  const auto is_own_contact = [device_key](const sip::Uri& contact) {
+    return sip::restore_host_alias(device_key, contact.host_port).has_value();
+  };
+  connection_options.create_binding_query = [is_own_contact](std::string_view flow_identity) {
+    return sip::BindingQuery{sip::make_identity_uri(flow_identity, "sigedge.invalid"),
+                             is_own_contact};
+  };
   std::unique_ptr<Agent> agent(
       new Agent(loop, {address, device_key, config.phone_ips, get_system_random().generate_u64()},
                 *std::move(udp_socket), *std::move(tcp_socket), metrics));

@@ -18,7 +18,8 @@ client::ConnectionOptions combine_connection_options(
   return {.proxies = config.proxies,
           .handshake = {std::move(tls_context), config.service_name, instance},
           .has_tcp_fallback = config.has_tcp_fallback,
-          .silence_timeout = config.silence_timeout};
+          .silence_timeout = config.silence_timeout,
+          .token_path = config.token_path};
 }
 
 void add_connection_metrics(const client::Connection& connection,
@@ -70,10 +71,16 @@ Result<> check_replacement_certificate(const AgentConfig& config, const net::Tls
   return make_error("cannot load {}: {}", config.tls.certificate, valid.error().message);
 }
 
-// A flow ends when its certificate is revoked, so a new certificate needs a new flow at once.
+// A flow ends when its certificate is revoked, so a new certificate needs a new flow at once. A
+// token's file is read for each handshake, so a reload only starts one.
 Result<> reload_credentials(const AgentConfig& config,
                             const std::shared_ptr<net::TlsContext>& tls_context,
                             client::Connection& connection) {
+  if (!config.token_path.empty()) {
+    Result<> result = check_token_file(config);
+    if (result) result = tls_context->reload();
+    return result ? connection.set_credentials(tls_context) : result;
+  }
   const net::CertificateInfo previous = tls_context->get_certificate_info();
   const Result<> result = tls_context->reload([&](const net::TlsContext& candidate) {
     return check_replacement_certificate(config, *tls_context, candidate);

@@ -2,6 +2,8 @@
 
 #include <sys/utsname.h>
 
+#include "client/token.h"
+#include "net/file.h"
 #include "service/node_config.h"
 #include "sip/syntax.h"
 #include "sip_transport/config_values.h"
@@ -24,7 +26,29 @@ std::string read_proxy_address(const ConfigValue& value) {
   return text;
 }
 
+void read_credentials(const ConfigValue& root, AgentConfig& config) {
+  config.token_path = root["token_file"].read_path("");
+  const ConfigValue table = root["tls"];
+  if (config.token_path.empty()) {
+    config.tls = service::read_tls_files(table);
+    return;
+  }
+  config.tls.authority = table["authority"].read_path();
+  for (const ConfigValue& value : {table["certificate"], table["key"]}) {
+    if (value.is_present()) value.reject("no such key beside token_file");
+  }
+}
+
 }  // namespace
+
+Result<> check_token_file(const AgentConfig& config) {
+  if (config.token_path.empty()) return {};
+  const Result<std::string> text = net::read_text_file(config.token_path);
+  if (!text) return text.error();
+  const Result<std::string> token = client::parse_token(*text);
+  if (token) return {};
+  return make_error("cannot load {}: {}", config.token_path, token.error().message);
+}
 
 Result<AgentConfig> load_agent_config(const std::string& path) {
   AgentConfig config;
@@ -33,7 +57,7 @@ Result<AgentConfig> load_agent_config(const std::string& path) {
       config.proxies.push_back(read_proxy_address(proxy));
     }
     config.service_name = root["service_name"].read_string();
-    config.tls = service::read_tls_files(root["tls"]);
+    read_credentials(root, config);
     if (const ConfigValue value = root["listen_address"]; value.is_present()) {
       config.listen_address = sip_transport::read_concrete_address(value);
     }
@@ -49,6 +73,7 @@ Result<AgentConfig> load_agent_config(const std::string& path) {
   });
   if (!result) return result.error();
   if (const auto context = net::TlsContext::load(config.tls); !context) return context.error();
+  if (const Result<> checked = check_token_file(config); !checked) return checked.error();
   return config;
 }
 

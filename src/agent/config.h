@@ -9,6 +9,7 @@
 //   tcp_fallback = true                 # optional
 //   silence_timeout_s = 60              # optional
 //   log_level = "info"                  # optional
+//   token_file = "token.jwt"            # replaces tls.certificate and tls.key
 //
 //   [tls]
 //   certificate = "phone.crt"
@@ -30,6 +31,7 @@ struct AgentConfig {
   std::vector<std::string> proxies;
   std::string service_name;
   net::TlsFiles tls;
+  std::string token_path;  // If it is not empty, `tls` has only the authority.
 
   SocketAddress listen_address = {IpAddress::from_ipv4({127, 0, 0, 1}), 5060};
   std::optional<SocketAddress> admin_address;
@@ -45,5 +47,7 @@ struct AgentConfig {
 
 // Opens no socket, and resolves no name in `proxies`.
 Result<AgentConfig> load_agent_config(const std::string& path);
+// Fails unless the file, if there is one, has the form of a JWT.
+Result<> check_token_file(const AgentConfig& config);
 
 }  // namespace sigedge::agent

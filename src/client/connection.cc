@@ -5,6 +5,7 @@
 #include "client/tcp_streams.h"
 #include "client/udp_carrier.h"
 #include "crypto/system_random.h"
+#include "net/file.h"
 
 namespace sigedge::client {
 namespace {
@@ -20,6 +21,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
         ProxyResolver resolver, Result<ProxyResolver::Addresses> proxy_addresses)
       : loop_(loop),
         callbacks_(std::move(callbacks)),
+        token_path_(std::move(options.token_path)),
         resolver_(std::move(resolver)),
         udp_carrier_(loop,
                      [this](ByteView datagram, IpVersion ip_version) {
@@ -42,7 +44,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
         session_({.has_tcp_fallback = options.has_tcp_fallback,
                   .silence_timeout = options.silence_timeout},
                  std::move(options.handshake), get_system_random()) {
-    if (options.binding_query) session_.set_binding_query(*std::move(options.binding_query));
+    session_.set_binding_query(std::move(options.create_binding_query));
     if (proxy_addresses) {
       start_connecting(*std::move(proxy_addresses));
     } else {
@@ -135,6 +137,11 @@ class Connection::State final : public std::enable_shared_from_this<State> {
     callbacks_.on_signature_request(event);
   }
 
+  void perform_event(const TokenRequested& event) {
+    if (token_path_.empty()) return callbacks_.on_token_request(event);
+    session_.provide_token(start_input(), net::read_text_file(token_path_));
+  }
+
   void perform_event(const SendDatagram& event) {
     if (udp_carrier_.send_datagram(event.destination, event.datagram)) return;
     session_.count_unsent_datagram();
@@ -171,6 +178,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   net::EventLoop& loop_;
   ConnectionCallbacks callbacks_;
+  std::string token_path_;
   ProxyResolver resolver_;
   UdpCarrier udp_carrier_;
   TcpStreams tcp_streams_;
@@ -230,6 +238,10 @@ Result<> Connection::set_credentials(std::shared_ptr<const net::TlsContext> tls_
 
 void Connection::complete_signature(std::uint64_t request_id, ByteView signature) {
   state_->session_.complete_signature(state_->start_input(), request_id, signature);
+}
+
+void Connection::provide_token(const Result<std::string>& text) {
+  state_->session_.provide_token(state_->start_input(), text);
 }
 
 ClientStatus Connection::get_status() const { return state_->session_.get_status(); }

@@ -17,7 +17,8 @@ struct ConnectionOptions {
   Duration silence_timeout = ClientOptions().silence_timeout;
   // If no name resolves, open() succeeds, and on_handshake_failure reports that once.
   bool waits_for_names = false;
-  std::optional<sip::BindingQuery> binding_query;  // See Session::set_binding_query().
+  BindingQueryFactory create_binding_query;  // See Session::set_binding_query().
+  std::string token_path;                    // If not empty, each token is read from this file.
 };
 
 // Each is optional, and may call or destroy the Connection.
@@ -33,6 +34,8 @@ struct ConnectionCallbacks {
   std::function<void(const CertificateExpiring& event)> on_certificate_expiring;
   // Required with HandshakeOptions::signs_asynchronously.
   std::function<void(const SignatureRequested& event)> on_signature_request;
+  // Required without a certificate, unless there is a ConnectionOptions::token_path.
+  std::function<void(const TokenRequested& event)> on_token_request;
 };
 
 // A Session on Linux sockets. It notices address changes and resumes from suspend by itself.
@@ -62,10 +65,11 @@ class Connection {
   void handle_network_change();
   // Call after the device resumed from suspend, when its NAT mappings may have expired.
   void handle_wake();
-  // See Session::set_credentials() and complete_signature().
+  // See Session::set_credentials(), complete_signature() and provide_token().
   Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context,
                            bool signs_asynchronously = false);
   void complete_signature(std::uint64_t request_id, ByteView signature);
+  void provide_token(const Result<std::string>& text);
 
   [[nodiscard]] ClientStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> list_routes() const;

@@ -7,18 +7,29 @@
 namespace sigedge::client {
 namespace {
 
-HandshakeFailure describe_denial(FlowDenial denial) {
+// The application may have to reach its issuer first.
+constexpr Duration kTokenTimeout = 30s;
+
+HandshakeFailure make_denial_failure(std::string message) {
+  return {.message = std::move(message), .is_credential_error = true, .is_denied = true};
+}
+
+HandshakeFailure describe_denial(FlowDenial denial, bool has_token) {
   switch (denial) {
     case FlowDenial::kInvalidIdentity:
-      return {.message = fmt::format("the proxy rejected our certificate's identity, expected 1 to "
-                                     "{} bytes of printable text",
-                                     kMaxIdentitySize),
-              .is_credential_error = true,
-              .is_denied = true};
+      return make_denial_failure(
+          has_token ? "the proxy rejected our token's identity; its log has the cause"
+                    : fmt::format("the proxy rejected our certificate's identity, expected 1 to "
+                                  "{} bytes of printable text",
+                                  kMaxIdentitySize));
     case FlowDenial::kRevoked:
-      return {.message = "the proxy rejected our certificate's identity: revoked",
-              .is_credential_error = true,
-              .is_denied = true};
+      return make_denial_failure(fmt::format("the proxy rejected our {}'s identity: revoked",
+                                             has_token ? "token" : "certificate"));
+    case FlowDenial::kInvalidToken:
+      return make_denial_failure("the proxy rejected our token as invalid; its log has the cause");
+    case FlowDenial::kExpiredToken:
+      return {.message = "the proxy rejected our token: it has expired",
+              .is_credential_error = true};
     case FlowDenial::kInvalidRequest:
       break;
   }
@@ -45,8 +56,15 @@ HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress
 }
 
 Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
-    : options_(std::move(options)), unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
+    : options_(std::move(options)),
+      needs_token_(!options_.stops_at_verdict && !options_.tls_context->has_certificate()),
+      unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
   if (!options_.waits_for_verdict && !options_.stops_at_verdict) start_tls_session();
+}
+
+void Handshake::set_token(std::string token) {
+  token_ = std::move(token);
+  needs_token_ = false;
 }
 
 std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
@@ -85,12 +103,14 @@ Bytes Handshake::take_output() {
 }
 
 Duration Handshake::get_timeout() const {
+  if (needs_token_) return kTokenTimeout;
   return has_verdict() ? timing::kHandshakeTimeout : options_.verdict_timeout;
 }
 
 HandshakeFailure Handshake::make_timeout_failure() const {
-  return make_failure(fmt::format("no {} within {} ms", has_verdict() ? "flow response" : "verdict",
-                                  get_timeout() / 1ms));
+  const std::string_view reply = has_verdict() ? "flow response" : "verdict";
+  return make_failure(
+      fmt::format("no {} within {} ms", needs_token_ ? "token" : reply, get_timeout() / 1ms));
 }
 
 HandshakeFailure Handshake::make_failure(std::string_view reason) const {
@@ -98,9 +118,11 @@ HandshakeFailure Handshake::make_failure(std::string_view reason) const {
 }
 
 void Handshake::start_tls_session() {
+  const std::string_view alpn =
+      options_.tls_context->has_certificate() ? kAlpnProtocol : kTokenAlpnProtocol;
   tls_session_ =
       options_.create_tls_engine(*options_.tls_context, {.peer_roles = {net::NodeRole::kProxy},
-                                                         .alpn = std::string(kAlpnProtocol),
+                                                         .alpn = std::string(alpn),
                                                          .server_name = options_.service_name});
 }
 
@@ -112,7 +134,8 @@ std::optional<HandshakeResult> Handshake::handle_tls_input(ByteView input) {
                             .is_credential_error = tls_session_->has_certificate_error()};
   }
   if (!tls_session_->is_established()) return std::nullopt;
-  if (!was_established) tls_session_->write_plaintext(encode_flow_request({options_.instance}));
+  if (!was_established)
+    tls_session_->write_plaintext(encode_flow_request({options_.instance, token_}));
   if (tls_session_->is_closed_by_peer() || response_bytes_.size() > kMaxFlowResponseSize) {
     return interpret_response();
   }
@@ -125,18 +148,20 @@ HandshakeResult Handshake::interpret_response() const {
     return HandshakeFailure{
         fmt::format("the proxy's flow response of {} bytes is malformed", response_bytes_.size())};
   }
-  return std::visit(
-      Overloaded{
-          [&](const FlowGrant& grant) -> HandshakeResult {
-            HandshakeSuccess success{.grant = grant};
-            tls_session_->export_keying_material(kExporterLabel,
-                                                 make_exporter_context(grant.flow_id),
-                                                 success.secret.get_mutable_bytes());
-            return success;
-          },
-          [](FlowRetry retry) -> HandshakeResult { return describe_refusal(retry.retry_after); },
-          [](FlowDenial denial) -> HandshakeResult { return describe_denial(denial); }},
-      *response);
+  return std::visit(Overloaded{[&](const FlowGrant& grant) -> HandshakeResult {
+                                 HandshakeSuccess success{.grant = grant};
+                                 tls_session_->export_keying_material(
+                                     kExporterLabel, make_exporter_context(grant.flow_id),
+                                     success.secret.get_mutable_bytes());
+                                 return success;
+                               },
+                               [](FlowRetry retry) -> HandshakeResult {
+                                 return describe_refusal(retry.retry_after);
+                               },
+                               [&](FlowDenial denial) -> HandshakeResult {
+                                 return describe_denial(denial, !token_.empty());
+                               }},
+                    *response);
 }
 
 }  // namespace sigedge::client

@@ -20,7 +20,8 @@ std::unique_ptr<net::TlsEngine> create_tls_session(const net::TlsContext& contex
                                                    net::TlsSessionOptions options);
 
 struct HandshakeOptions {
-  // The phone's certificate and key, and the authority that issues proxy certificates.
+  // The authority that issues proxy certificates, and the phone's certificate and key. A phone
+  // without those logs in with a token.
   std::shared_ptr<const net::TlsContext> tls_context;
   std::string service_name;  // The DNS name that a proxy's certificate must have.
   InstanceId instance;
@@ -43,7 +44,7 @@ struct HandshakeSuccess {
 struct HandshakeFailure {
   std::string message;
   std::optional<Duration> retry_after;  // The proxy's hint, if it refused.
-  bool is_credential_error = false;     // Either side rejected the other's certificate or identity.
+  bool is_credential_error = false;     // Either side rejected the other's credential or identity.
   bool is_denied = false;               // The credential error is the proxy's FlowDenial.
   bool was_admitted = false;            // If not, the proxy has written no record.
 };
@@ -64,8 +65,13 @@ class Handshake {
   std::optional<HandshakeResult> handle_input(ByteView input);
   Bytes take_output();
 
+  // If so, call set_token() before opening the connection.
+  [[nodiscard]] bool needs_token() const { return needs_token_; }
+  // The token is sent only to a proxy that has proved its certificate.
+  void set_token(std::string token);
+
   [[nodiscard]] bool has_verdict() const { return verdict_bytes_.size() == Verdict::kSize; }
-  // Counts from the start, and grows when the verdict arrives.
+  // Counts from the start or from set_token(), and grows when the verdict arrives.
   [[nodiscard]] Duration get_timeout() const;
   [[nodiscard]] HandshakeFailure make_timeout_failure() const;
   // For a connection that has ended without a result.
@@ -77,6 +83,8 @@ class Handshake {
   [[nodiscard]] HandshakeResult interpret_response() const;
 
   HandshakeOptions options_;
+  bool needs_token_;
+  std::string token_;
   Bytes unsent_preamble_;
   Bytes verdict_bytes_;
   Bytes response_bytes_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/certificate_expiry.h"
+#include "client/token.h"
 #include "protocol/datagram.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/timing.h"
@@ -36,6 +37,7 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
     : options_(std::move(options)),
       handshake_options_(std::move(handshake_options)),
       call_isolator_(random),
+      identity_(handshake_options_.tls_context->get_certificate_info().identity),
       client_(std::make_unique<Client>(options_, random, static_cast<ClientOutput&>(*this))) {}
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
@@ -173,11 +175,10 @@ void Session::handle_wake(MonotonicTime now) {
 Result<> Session::set_credentials(MonotonicTime now,
                                   std::shared_ptr<const net::TlsContext> tls_context,
                                   bool signs_asynchronously) {
-  // Another identity is another endpoint, which registrations and pending messages do not address.
   const std::string identity = tls_context->get_certificate_info().identity;
-  const std::string expected = handshake_options_.tls_context->get_certificate_info().identity;
-  if (identity != expected) {
-    return make_error("the certificate's identity is \"{}\", expected \"{}\"", identity, expected);
+  if (identity_.empty()) identity_ = identity;
+  if (tls_context->has_certificate() && identity != identity_) {
+    return make_error("the certificate's identity is \"{}\", expected \"{}\"", identity, identity_);
   }
   now_ = now;
   handshake_options_.tls_context = std::move(tls_context);
@@ -195,6 +196,15 @@ void Session::complete_signature(MonotonicTime now, std::uint64_t request_id, By
   std::exchange(handshake_->signing_task, nullptr)
       ->resume_step(signature.empty() ? std::nullopt : std::optional(copy_bytes(signature)));
   apply_handshake_output();
+}
+
+void Session::provide_token(MonotonicTime now, const Result<std::string>& text) {
+  now_ = now;
+  if (!handshake_ || !handshake_->state.needs_token()) return;
+  const Result<std::string> token = text ? parse_token(*text) : text;
+  if (!token) return finish_handshake(handshake_->state.make_failure(token.error().message));
+  handshake_->state.set_token(*token);
+  open_handshake_stream();
 }
 
 void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
@@ -257,11 +267,18 @@ void Session::start_handshake(const HandshakeRequest& request) {
                                       Handshake(std::move(options), request.preamble),
                                       handshake_options_.tls_context->get_certificate_info().serial,
                                       handshake_options_.signs_asynchronously});
+  if (!handshake_->state.needs_token()) return open_handshake_stream();
+  application_events_.emplace_back(
+      TokenRequested{last_handshake_failure_ && last_handshake_failure_->is_credential_error});
+}
+
+void Session::open_handshake_stream() {
+  handshake_->started_at = now_;
   const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
-  driver_events_.emplace_back(OpenStream{last_stream_id_, request.proxy_address,
+  driver_events_.emplace_back(OpenStream{handshake_->stream_id, handshake_->request.proxy_address,
                                          suspects_mtu ? kSafeSegmentSize : 0,
                                          timing::kHandshakeTimeout});
-  driver_events_.emplace_back(WriteStream{last_stream_id_, handshake_->state.take_output()});
+  driver_events_.emplace_back(WriteStream{handshake_->stream_id, handshake_->state.take_output()});
 }
 
 void Session::deliver_message(ByteView content) {
@@ -360,7 +377,15 @@ void Session::apply_handshake_output() {
   if (result) finish_handshake(*result);
 }
 
-void Session::finish_handshake(const HandshakeResult& result) {
+void Session::finish_handshake(HandshakeResult result) {
+  if (result && identity_.empty()) identity_ = result->grant.identity;
+  if (result && !result->grant.identity.empty() && result->grant.identity != identity_) {
+    result =
+        HandshakeFailure{.message = fmt::format("the token's identity is \"{}\", expected \"{}\"",
+                                                result->grant.identity, identity_),
+                         .is_credential_error = true,
+                         .was_admitted = true};
+  }
   const HandshakeRequest request = handshake_->request;
   if (result) certificate_serial_ = handshake_->certificate_serial;
   driver_events_.emplace_back(CloseStream{handshake_->stream_id});
@@ -369,13 +394,13 @@ void Session::finish_handshake(const HandshakeResult& result) {
     ++counters_.established_handshakes;
     last_handshake_failure_.reset();
     keepalive_interval_ = result->grant.keepalive.interval;
-    if (!has_reported_expiry_) {
+    if (!has_reported_expiry_ && handshake_options_.tls_context->has_certificate()) {
       expiry_report_deadline_ = now_ + (compute_replacement_time(*handshake_options_.tls_context) -
                                         result->grant.issued_at);
     }
     if (request.reason == HandshakeReason::kSilence) {
       registration_renewer_.record_flow_loss();
-      if (binding_query_) registration_renewer_.recover_bindings(now_, *binding_query_);
+      recover_bindings();
     }
     return client_->handle_handshake_success(now_, result->grant, result->secret);
   }
@@ -409,9 +434,12 @@ void Session::update_registration_flow(const ClientStatus& status) {
   if (!previous || previous->first != certificate_serial_) {
     registration_renewer_.request_owner_update(now_);
   }
-  if (binding_query_ && credentials != previous.value_or(std::pair(certificate_serial_, 0U))) {
-    registration_renewer_.recover_bindings(now_, *binding_query_);
-  }
+  if (credentials != previous.value_or(std::pair(certificate_serial_, 0U))) recover_bindings();
+}
+
+void Session::recover_bindings() {
+  if (create_binding_query_)
+    registration_renewer_.recover_bindings(now_, create_binding_query_(identity_));
 }
 
 Duration Session::get_stream_idle_timeout() const {

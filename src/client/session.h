@@ -31,6 +31,8 @@ struct ConnectionCounters {
   sip::RequestFilterStatistics requests;
 };
 
+using BindingQueryFactory = std::function<sip::BindingQuery(std::string_view identity)>;
+
 // A Client with its TLS handshakes and its TCP fallback, as a reliable transport for a SIP stack:
 // bytes and time in, events and the next deadline out. It opens no socket and reads no clock. After
 // any other call, call take_event() until it returns nothing. `now` must not decrease, and must
@@ -60,14 +62,18 @@ class Session final : private ClientOutput {
   void handle_network_change(MonotonicTime now);
   // The device resumed from suspend, so its NAT mappings may have expired.
   void handle_wake(MonotonicTime now);
-  // Renews the flow under `tls_context`, whose certificate must have the current identity.
+  // Renews the flow under `tls_context`, whose certificate or token must have the current identity.
   Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context,
                            bool signs_asynchronously = false);
   // An empty `signature` fails the handshake. Ignores a request whose handshake has ended.
   void complete_signature(MonotonicTime now, std::uint64_t request_id, ByteView signature);
+  // An error fails the handshake. Does nothing unless one waits for a token.
+  void provide_token(MonotonicTime now, const Result<std::string>& text);
   // For an application that can outlive the Session's process without registering again. The query
   // runs after a proxy's request for a new flow, a flow's loss, and a change of the certificate.
-  void set_binding_query(sip::BindingQuery query) { binding_query_ = std::move(query); }
+  void set_binding_query(BindingQueryFactory create_query) {
+    create_binding_query_ = std::move(create_query);
+  }
   // `addresses` must not be empty.
   void set_proxy_addresses(std::vector<SocketAddress> addresses);
   // Unless the flow is connected, a new prefix restarts the search for a path and the handshakes.
@@ -127,10 +133,12 @@ class Session final : private ClientOutput {
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void close_streams_unused_since(MonotonicTime time);
+  void open_handshake_stream();
   void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
   void apply_handshake_output();
-  void finish_handshake(const HandshakeResult& result);
+  void finish_handshake(HandshakeResult result);
+  void recover_bindings();
   void update_status();
   void update_registration_flow(const ClientStatus& status);
   [[nodiscard]] Duration get_stream_idle_timeout() const;
@@ -155,7 +163,10 @@ class Session final : private ClientOutput {
   std::vector<Bytes> internal_messages_;
   std::set<std::uint64_t> internal_message_numbers_;
 
-  std::optional<sip::BindingQuery> binding_query_;
+  BindingQueryFactory create_binding_query_;  // May be empty.
+  // Another identity is another endpoint, which registrations and pending messages do not address.
+  // With a token, it is empty until the first grant.
+  std::string identity_;
   std::string certificate_serial_;  // Of the newest flow.
   // The certificate's serial number and requested_renewal_count, when a flow was last connected.
   std::optional<std::pair<std::string, std::uint32_t>> connected_credentials_;

@@ -33,6 +33,11 @@ struct SignatureRequested {
   Bytes digest;
 };
 
+// The application answers with Session::provide_token().
+struct TokenRequested {
+  bool was_refused = false;  // A proxy has rejected the previous one.
+};
+
 // Identifies a TCP connection. Never 0, and never reused.
 using StreamId = std::uint64_t;
 
@@ -65,8 +70,9 @@ struct ResolveNames {};
 // Their source ports may be blocked.
 struct ReplaceUdpSockets {};
 
-using SessionEvent = std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
-                                  CertificateExpiring, SignatureRequested, SendDatagram, OpenStream,
-                                  WriteStream, CloseStream, ResolveNames, ReplaceUdpSockets>;
+using SessionEvent =
+    std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
+                 CertificateExpiring, SignatureRequested, TokenRequested, SendDatagram, OpenStream,
+                 WriteStream, CloseStream, ResolveNames, ReplaceUdpSockets>;
 
 }  // namespace sigedge::client

@@ -7,7 +7,10 @@
 
 namespace sigedge {
 
-// Never 0.
+// Takes the place of the tag in a flow that was granted for a token.
+inline constexpr std::uint32_t kTokenTag = 2;
+
+// Always odd.
 inline std::uint32_t make_certificate_tag(std::string_view serial) {
   const Digest digest = compute_sha256({to_byte_view(serial)});
   return ByteReader(digest).read_u32() | 1;

@@ -92,8 +92,8 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
   if (!chain) return chain.error();
   const auto key = create_key ? create_key(*chain->front()) : parse_private_key(pem.key, names.key);
   if (!key) return key.error();
-  const auto authorities = parse_certificates(pem.authority, names.authority);
-  if (!authorities) return authorities.error();
+  auto credentials = parse_authority(pem.authority, names.authority);
+  if (!credentials) return credentials;
 
   X509* const leaf = chain->front().get();
   if (X509_check_private_key(leaf, key->get()) != 1) {
@@ -105,8 +105,9 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
                                      ? read_certificate_info(*leaf)
                                      : CertificateInfo{.not_after = read_expiry_time(*leaf)};
   if (!info) return make_error("cannot load {}: {}", names.certificate, info.error().message);
+  (*credentials)->certificate_info = *std::move(info);
 
-  auto context = create_native_context();
+  const std::shared_ptr<SSL_CTX>& context = (*credentials)->native_context;
   bool is_accepted = SSL_CTX_use_certificate(context.get(), leaf) == 1 &&
                      SSL_CTX_use_PrivateKey(context.get(), key->get()) == 1;
   for (std::size_t index = 1; is_accepted && index < chain->size(); ++index) {
@@ -114,14 +115,22 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
   }
   if (!is_accepted)
     return make_error("cannot load {}: {}", names.certificate, take_openssl_error());
+  return credentials;
+}
+
+Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse_authority(
+    std::string_view pem, const std::string& name) {
+  const auto authorities = parse_certificates(pem, name);
+  if (!authorities) return authorities.error();
+  auto context = create_native_context();
   for (const CertificatePointer& authority : *authorities) {
     // Purpose -1 only fills the extension cache, which the first verifying thread would do
     // otherwise.
     X509_check_purpose(authority.get(), -1, 0);
     SIGEDGE_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
   }
-  return std::make_shared<Credentials>(Credentials{std::move(context), *std::move(info),
-                                                   compute_sha256({to_byte_view(pem.authority)})});
+  return std::make_shared<Credentials>(
+      Credentials{std::move(context), {}, compute_sha256({to_byte_view(pem)})});
 }
 
 Result<> TlsContext::Credentials::check_exclusion(const CertificateInfo& peer) const {
@@ -135,10 +144,18 @@ Result<std::shared_ptr<TlsContext>> TlsContext::parse(const TlsPem& pem) {
 
 Result<std::shared_ptr<TlsContext>> TlsContext::Credentials::create_context(
     const TlsPem& pem, const KeyFactory& create_key) {
-  auto credentials = parse(pem, {"the certificate", "the key", "the authority"}, create_key);
+  return create(parse(pem, {"the certificate", "the key", "the authority"}, create_key));
+}
+
+Result<std::shared_ptr<TlsContext>> TlsContext::parse_authority(std::string_view pem) {
+  return create(Credentials::parse_authority(pem, "the authority"));
+}
+
+Result<std::shared_ptr<TlsContext>> TlsContext::create(
+    const Result<std::shared_ptr<Credentials>>& credentials) {
   if (!credentials) return credentials.error();
   std::shared_ptr<TlsContext> context(new TlsContext);
-  context->credentials_ = *std::move(credentials);
+  context->credentials_ = *credentials;
   return context;
 }
 
@@ -165,6 +182,10 @@ SocketAddress TlsContext::resolve_peer_address(const std::string& name,
   const auto peer = peer_addresses_.find(name);
   return peer != peer_addresses_.end() && peer->second.first == address ? peer->second.second
                                                                         : address;
+}
+
+bool TlsContext::has_certificate() const {
+  return SSL_CTX_get0_certificate(get_credentials()->native_context.get()) != nullptr;
 }
 
 CertificateInfo TlsContext::get_certificate_info() const {

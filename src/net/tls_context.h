@@ -14,9 +14,10 @@ namespace sigedge::net {
 
 // Paths of PEM files.
 struct TlsFiles {
-  std::string certificate;  // The holder's certificate, then any intermediates.
-  std::string key;          // Its unencrypted RSA or ECDSA private key.
-  std::string authority;    // The authorities that are trusted to issue peers' certificates.
+  // The holder's certificate, then any intermediates. Empty for a client that has none, and no key.
+  std::string certificate;
+  std::string key;        // Its unencrypted RSA or ECDSA private key.
+  std::string authority;  // The authorities that are trusted to issue peers' certificates.
 };
 
 // The contents of the same three files.
@@ -31,13 +32,16 @@ class TlsContext {
  public:
   static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
   static Result<std::shared_ptr<TlsContext>> parse(const TlsPem& pem);
+  // For a client without a certificate.
+  static Result<std::shared_ptr<TlsContext>> parse_authority(std::string_view pem);
 
   // Reads the files given to load() again, for later sessions. On an error, including one from the
   // optional `check_candidate`, which receives the new credentials, nothing changes.
   using CandidateCheck = std::function<Result<>(const TlsContext& candidate)>;
   Result<> reload(const CandidateCheck& check_candidate = {});
 
-  // Describes the holder's own certificate.
+  [[nodiscard]] bool has_certificate() const;
+  // Describes the holder's own certificate, and is empty without one.
   [[nodiscard]] CertificateInfo get_certificate_info() const;
 
   // Rejects every node certificate that has one of `names`, also after reload().
@@ -56,6 +60,8 @@ class TlsContext {
 
  private:
   TlsContext() = default;
+  static Result<std::shared_ptr<TlsContext>> create(
+      const Result<std::shared_ptr<Credentials>>& credentials);
 
   TlsFiles files_;
   mutable std::mutex mutex_;

@@ -21,6 +21,9 @@ struct TlsContext::Credentials {
   static Result<std::shared_ptr<Credentials>> parse(const TlsPem& pem, const TlsFiles& names,
                                                     const KeyFactory& create_key = {},
                                                     bool requires_identity = true);
+  // The result has no certificate.
+  static Result<std::shared_ptr<Credentials>> parse_authority(std::string_view pem,
+                                                              const std::string& name);
   static Result<std::shared_ptr<TlsContext>> create_context(const TlsPem& pem,
                                                             const KeyFactory& create_key);
 

@@ -4,6 +4,23 @@
 #include "net/tls_credentials.h"
 
 namespace sigedge::net {
+namespace {
+
+Result<std::shared_ptr<TlsContext::Credentials>> read_credentials(const TlsFiles& files) {
+  const Result<std::string> authority = read_text_file(files.authority);
+  if (files.certificate.empty() && files.key.empty()) {
+    if (!authority) return authority.error();
+    return TlsContext::Credentials::parse_authority(*authority, files.authority);
+  }
+  const Result<std::string> certificate = read_text_file(files.certificate);
+  if (!certificate) return certificate.error();
+  const Result<std::string> key = read_text_file(files.key);
+  if (!key) return key.error();
+  if (!authority) return authority.error();
+  return TlsContext::Credentials::parse({*certificate, *key, *authority}, files);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   std::shared_ptr<TlsContext> context(new TlsContext);
@@ -13,13 +30,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
 }
 
 Result<> TlsContext::reload(const CandidateCheck& check_candidate) {
-  const Result<std::string> certificate = read_text_file(files_.certificate);
-  if (!certificate) return certificate.error();
-  const Result<std::string> key = read_text_file(files_.key);
-  if (!key) return key.error();
-  const Result<std::string> authority = read_text_file(files_.authority);
-  if (!authority) return authority.error();
-  auto credentials = Credentials::parse({*certificate, *key, *authority}, files_);
+  auto credentials = read_credentials(files_);
   if (!credentials) return credentials.error();
   if (check_candidate) {
     TlsContext candidate;

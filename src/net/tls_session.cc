@@ -137,10 +137,16 @@ int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selecte
     }
     return false;
   };
-  return select_if_offered(options.alpn) ||
-                 std::ranges::any_of(options.fallback_alpns, select_if_offered)
-             ? SSL_TLSEXT_ERR_OK
-             : SSL_TLSEXT_ERR_ALERT_FATAL;
+  const bool requires_certificate = select_if_offered(options.alpn) ||
+                                    std::ranges::any_of(options.fallback_alpns, select_if_offered);
+  if (!requires_certificate && !std::ranges::any_of(options.anonymous_alpns, select_if_offered)) {
+    return SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+  // A second ClientHello may offer other protocols than the first.
+  SSL_set_verify(
+      ssl, requires_certificate ? SSL_CTX_get_verify_mode(SSL_get_SSL_CTX(ssl)) : SSL_VERIFY_NONE,
+      nullptr);
+  return SSL_TLSEXT_ERR_OK;
 }
 
 void configure_client(SSL* ssl, const TlsSessionOptions& options) {
@@ -229,7 +235,8 @@ struct TlsSession::State {
     }
     if (status != 1) return check_status(status);
     const std::string_view alpn = get_selected_alpn(ssl.get());
-    if (alpn != data.options.alpn && std::ranges::count(data.options.fallback_alpns, alpn) == 0) {
+    if (alpn != data.options.alpn && std::ranges::count(data.options.fallback_alpns, alpn) == 0 &&
+        std::ranges::count(data.options.anonymous_alpns, alpn) == 0) {
       return make_error("peer negotiated no ALPN protocol, expected \"{}\"", data.options.alpn);
     }
     is_established = true;
@@ -254,13 +261,17 @@ struct TlsSession::State {
       return is_established ? Result<>()
                             : Error{"peer closed the TLS session during the handshake"};
     }
-    const std::string_view rejection =
-        describe_certificate_alert(ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET);
+    const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
+    const std::string_view rejection = describe_certificate_alert(alert);
     const std::string cause = take_openssl_error();
     has_certificate_error = data.verification_error || !rejection.empty();
     if (data.verification_error) return *data.verification_error;
     if (!rejection.empty()) {
       return make_error("peer rejected our certificate: {} ({})", rejection, cause);
+    }
+    if (alert == SSL_AD_NO_APPLICATION_PROTOCOL) {
+      return make_error("peer is not configured for protocol \"{}\" ({})", data.options.alpn,
+                        cause);
     }
     return make_error("TLS {} failed: {}", is_established ? "session" : "handshake", cause);
   }

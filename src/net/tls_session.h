@@ -24,6 +24,8 @@ struct TlsSessionOptions {
   // selects the first of its protocols that the client offers.
   std::string alpn;
   std::vector<std::string> fallback_alpns;
+  // Servers only. Further protocols, with which no certificate is requested of the client.
+  std::vector<std::string> anonymous_alpns;
   // Servers only. Roles that are accepted, besides `peer_roles`, for one ALPN protocol.
   std::multimap<std::string, NodeRole, std::less<>> extra_roles_by_alpn;
   // If not empty, a DNS name or IP address that the peer's certificate must have.
@@ -54,7 +56,8 @@ class TlsSession final : public TlsEngine {
   [[nodiscard]] bool is_closed_by_peer() const override;
   [[nodiscard]] bool has_certificate_error() const override;
 
-  // Requires is_established(). `not_after` is the earliest in the verified chain.
+  // Requires is_established(). `not_after` is the earliest in the verified chain. It is empty with
+  // one of `anonymous_alpns`.
   [[nodiscard]] const CertificateInfo& get_peer() const;
   // Fails if the peer's chain has expired, or if `context` no longer accepts it. Cheap unless the
   // authorities have changed. Requires is_established().

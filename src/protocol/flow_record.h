@@ -14,7 +14,7 @@ namespace sigedge {
 struct FlowRecord {
   FlowId flow_id;
   SecretKey secret;
-  std::string identity;  // From the phone's certificate.
+  std::string identity;  // From the phone's certificate or token.
   InstanceId instance;
   ServiceId service;
   ClusterTime created_at;

@@ -15,6 +15,20 @@ void read_stream_prefix(ByteReader& reader) {
   if (reader.read_array<kStreamPrefix.size()>() != kStreamPrefix) reader.set_failed();
 }
 
+// The last field of a message. An empty text is omitted.
+void write_optional_text(ByteWriter& writer, std::string_view text) {
+  if (text.empty()) return;
+  writer.write_u16(text.size());
+  writer.write_bytes(to_byte_view(text));
+}
+
+std::string read_optional_text(ByteReader& reader, std::size_t max_size) {
+  if (!reader.has_remaining()) return {};
+  const std::size_t size = reader.read_u16();
+  if (size == 0 || size > max_size) reader.set_failed();
+  return std::string(to_string_view(reader.read_bytes(size)));
+}
+
 void write_grant(ByteWriter& writer, const FlowGrant& grant) {
   writer.write_bytes(grant.flow_id.bytes);
   writer.write_time(grant.issued_at);
@@ -23,6 +37,7 @@ void write_grant(ByteWriter& writer, const FlowGrant& grant) {
   write_flag(writer, grant.keepalive.has_standby);
   writer.write_bytes(grant.renewal_key.get_bytes());
   write_route_list(writer, grant.routes);
+  write_optional_text(writer, grant.identity);
 }
 
 FlowGrant read_grant(ByteReader& reader) {
@@ -31,7 +46,8 @@ FlowGrant read_grant(ByteReader& reader) {
                   .expires_at = reader.read_time(),
                   .keepalive = {read_milliseconds(reader), read_flag(reader)},
                   .renewal_key = RenewalKey(reader.read_array<sizeof(RenewalKey)>()),
-                  .routes = read_route_list(reader)};
+                  .routes = read_route_list(reader),
+                  .identity = read_optional_text(reader, kMaxIdentitySize)};
   if (grant.keepalive.interval == Duration::zero()) reader.set_failed();
   return grant;
 }
@@ -84,18 +100,28 @@ std::optional<Verdict> decode_verdict(ByteView bytes) {
   return finish_decoding(reader, Verdict{read_flag(reader), read_milliseconds(reader)});
 }
 
-ByteArray<FlowRequest::kSize> encode_flow_request(const FlowRequest& request) {
-  ByteArray<FlowRequest::kSize> bytes;
+Bytes encode_flow_request(const FlowRequest& request) {
+  Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_u8(kSuiteAes128GcmSha256);
   writer.write_bytes(request.instance.bytes);
+  write_optional_text(writer, request.token);
   return bytes;
+}
+
+bool is_flow_request_complete(ByteView bytes, bool has_token) {
+  ByteReader reader(bytes);
+  reader.read_bytes(sizeof(kSuiteAes128GcmSha256) + InstanceId::kSize);
+  const std::size_t token_size = has_token ? reader.read_u16() : 0;
+  if (token_size <= kMaxTokenSize) reader.read_bytes(token_size);
+  return reader.is_valid();
 }
 
 std::optional<FlowRequest> decode_flow_request(ByteView bytes) {
   ByteReader reader(bytes);
   if (reader.read_u8() != kSuiteAes128GcmSha256) return std::nullopt;
-  return finish_decoding(reader, FlowRequest{InstanceId::read_from(reader)});
+  return finish_decoding(reader, FlowRequest{InstanceId::read_from(reader),
+                                             read_optional_text(reader, kMaxTokenSize)});
 }
 
 Bytes encode_flow_response(const FlowResponse& response) {
@@ -129,7 +155,7 @@ std::optional<FlowResponse> decode_flow_response(ByteView bytes) {
       return finish_decoding<FlowResponse>(reader, FlowRetry{read_milliseconds(reader)});
     case ResponseType::kDenial: {
       const FlowDenial denial{reader.read_u8()};
-      if (denial < FlowDenial::kInvalidIdentity || denial > FlowDenial::kInvalidRequest) break;
+      if (denial < FlowDenial::kInvalidIdentity || denial > FlowDenial::kExpiredToken) break;
       return finish_decoding<FlowResponse>(reader, denial);
     }
   }

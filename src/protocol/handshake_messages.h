@@ -8,6 +8,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <variant>
 
@@ -19,6 +20,8 @@
 namespace sigedge {
 
 inline constexpr std::string_view kAlpnProtocol = "sigedge/1";
+// The phone has no certificate, and its FlowRequest has a token.
+inline constexpr std::string_view kTokenAlpnProtocol = "sigedge-token/1";
 inline constexpr std::string_view kExporterLabel = "EXPERIMENTAL sigedge flow secret";
 
 // The TLS exporter context, which binds the protocol version, the cipher suite and `flow_id`.
@@ -50,13 +53,16 @@ struct Verdict {
 ByteArray<Verdict::kSize> encode_verdict(const Verdict& verdict);
 std::optional<Verdict> decode_verdict(ByteView bytes);
 
-struct FlowRequest {
-  static constexpr std::size_t kSize = 17;
+inline constexpr std::size_t kMaxTokenSize = 8192;
 
+struct FlowRequest {
   InstanceId instance;
+  std::string token;  // A JWT with kTokenAlpnProtocol, and otherwise empty.
 };
 
-ByteArray<FlowRequest::kSize> encode_flow_request(const FlowRequest& request);
+Bytes encode_flow_request(const FlowRequest& request);
+// Returns whether more input cannot make `bytes` a valid request.
+bool is_flow_request_complete(ByteView bytes, bool has_token);
 std::optional<FlowRequest> decode_flow_request(ByteView bytes);
 
 struct KeepalivePolicy {
@@ -72,6 +78,7 @@ struct FlowGrant {
   KeepalivePolicy keepalive;
   RenewalKey renewal_key;  // See renewal_proof.h.
   RouteList routes;
+  std::string identity;  // Only with kTokenAlpnProtocol, where the proxy selects it.
 };
 
 // The proxy has no store quorum, or the identity exceeded its handshake rate.
@@ -79,8 +86,14 @@ struct FlowRetry {
   Duration retry_after{};  // Sent in milliseconds.
 };
 
-// A retry with the same certificate will fail too.
-enum class FlowDenial : std::uint8_t { kInvalidIdentity = 1, kRevoked = 2, kInvalidRequest = 3 };
+// A retry with the same credential will fail too.
+enum class FlowDenial : std::uint8_t {
+  kInvalidIdentity = 1,
+  kRevoked = 2,
+  kInvalidRequest = 3,
+  kInvalidToken = 4,
+  kExpiredToken = 5,
+};
 
 using FlowResponse = std::variant<FlowGrant, FlowRetry, FlowDenial>;
 inline constexpr std::size_t kMaxFlowResponseSize = 512;

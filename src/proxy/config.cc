@@ -83,6 +83,7 @@ void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
 
 Result<ProxyConfig> load_proxy_config(const std::string& path) {
   ProxyConfig config;
+  std::optional<TokenOptions> token_options;
   Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kProxy);
     config.listen_address = root["listen_address"].read_address();
@@ -109,6 +110,7 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
     }
     config.handshake.issuer.proxy_id = make_proxy_id(config.node.name);
     config.handshake.issuer.service = config.worker.service;
+    token_options = read_token_options(root["token"]);
     read_flow_table(root["flow"], config);
     read_worker_table(root["worker"], config);
   });
@@ -121,6 +123,11 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
       control::load_phone_crl(config.node, config.phone_crl_path, config.phone_tls.authority);
   if (!crl) return crl.error();
   config.phone_crl = *crl;
+  if (token_options) {
+    const auto keys = TokenKeys::load(token_options->jwks_path);
+    if (!keys) return keys.error();
+    config.handshake.token_verifier = std::make_shared<TokenVerifier>(*token_options, *keys);
+  }
   return config;
 }
 

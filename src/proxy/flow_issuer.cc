@@ -20,7 +20,9 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                                    const IssuerView& view, const AuthenticatedPhone& phone,
                                    const SecretExporter& export_secret) {
   if (!validate_identity(phone.identity)) return FlowDenial::kInvalidIdentity;
-  if (view.revocations->is_revoked(phone.identity, now) ||
+  // A token has no serial number to revoke, so a restoration does not restore earlier ones.
+  if (view.revocations->is_revoked(phone.identity,
+                                   std::min(now, phone.token_issued_at.value_or(now))) ||
       view.revocations->is_certificate_revoked(phone.identity, phone.certificate_serial) ||
       view.revocations->is_in_crl(phone.chain_ids)) {
     return FlowDenial::kRevoked;
@@ -41,8 +43,9 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
       .service = options_.service,
       .created_at = now,
       .expires_at = std::min(now + options_.flow_lifetime, phone.certificate_expires_at),
-      .certificate_expires_at = phone.certificate_expires_at,
-      .certificate_tag = make_certificate_tag(phone.certificate_serial),
+      .certificate_expires_at = phone.has_token ? ClusterTime() : phone.certificate_expires_at,
+      .certificate_tag =
+          phone.has_token ? kTokenTag : make_certificate_tag(phone.certificate_serial),
       // A proxy of release 0.4.0 reads no certificate field from a record that has this one.
       .issuer_tag = view.revocations->crl_ids && !phone.chain_ids.empty()
                         ? static_cast<std::uint32_t>(phone.chain_ids.front())
@@ -55,6 +58,7 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                   .renewal_key = derive_renewal_key(*view.key_ring, flow_id),
                   .routes = view.route_planner->make_route_list(
                       view.route_planner->plan_routes(endpoint), phone.ip.is_ipv4())};
+  if (phone.has_token) grant.identity = phone.identity;
   // The membership has this proxy's previous epoch until etcd reports the new one.
   for (RouteEntry& route : grant.routes.entries) {
     if (route.proxy_id == options_.proxy_id) route.epoch = view.epoch;

@@ -17,7 +17,7 @@ struct IssuerOptions {
   ServiceId service;
   Duration flow_lifetime = 6h;  // At most kMaxFlowLifetime.
   KeepalivePolicy keepalive;
-  // Flows per certificate identity. It bounds the store writes that one credential can cause.
+  // Flows per identity. It bounds the store writes that one credential can cause.
   RateLimit identity_limit{.rate_per_s = 20, .burst = 500};
 };
 
@@ -29,7 +29,7 @@ struct IssuerView {
   Epoch epoch;
 };
 
-// A phone whose certificate chain has been verified.
+// A phone whose certificate chain or token has been verified.
 struct AuthenticatedPhone {
   std::string identity;
   InstanceId instance;
@@ -37,6 +37,8 @@ struct AuthenticatedPhone {
   ClusterTime certificate_expires_at = ClusterTime::max();  // The earliest in its chain.
   std::string certificate_serial;
   std::vector<CertificateId> chain_ids;  // As in net::CertificateInfo.
+  bool has_token = false;                // In place of a certificate. The flow may outlive it.
+  std::optional<ClusterTime> token_issued_at;
 };
 
 // `grant` may be sent only after a store quorum has acknowledged `record` (P1); see FlowGranter.

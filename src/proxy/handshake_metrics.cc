@@ -5,8 +5,9 @@ namespace {
 
 constexpr Duration kCertificateExpiryMargin = std::chrono::days(14);
 
-constexpr auto kHandshakeFailureReasonNames = std::to_array<std::string_view>(
-    {"malformed", "certificate", "invalid_identity", "revoked", "timeout", "evicted", "closed"});
+constexpr auto kHandshakeFailureReasonNames =
+    std::to_array<std::string_view>({"malformed", "certificate", "token", "invalid_identity",
+                                     "revoked", "timeout", "evicted", "closed"});
 static_assert(kHandshakeFailureReasonNames.size() ==
               static_cast<int>(HandshakeFailureReason::kClosed) + 1);
 

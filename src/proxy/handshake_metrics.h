@@ -11,6 +11,7 @@ namespace sigedge::proxy {
 enum class HandshakeFailureReason : std::uint8_t {
   kMalformed,
   kCertificate,
+  kToken,
   kInvalidIdentity,
   kRevoked,
   kTimeout,

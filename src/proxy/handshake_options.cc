@@ -31,4 +31,18 @@ HandshakeOptions read_handshake_options(const service::ConfigValue& table) {
   return options;
 }
 
+std::optional<TokenOptions> read_token_options(const service::ConfigValue& table) {
+  if (!table.is_present()) return std::nullopt;
+  TokenOptions options{.jwks_path = table["jwks_file"].read_path(),
+                       .issuer = table["issuer"].read_string(),
+                       .audience = table["audience"].read_string(),
+                       .identity_claim = table["identity_claim"].read_string("")};
+  if (const service::ConfigValue domains = table["domains"]; domains.is_present()) {
+    for (const service::ConfigValue& domain : domains.read_array(1)) {
+      options.domains.push_back(domain.read_string());
+    }
+  }
+  return options;
+}
+
 }  // namespace sigedge::proxy

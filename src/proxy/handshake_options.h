@@ -3,6 +3,7 @@
 #include "protocol/timing.h"
 #include "proxy/admission.h"
 #include "proxy/flow_issuer.h"
+#include "proxy/token_verifier.h"
 
 namespace sigedge::service {
 class ConfigValue;
@@ -19,6 +20,7 @@ struct HandshakeOptions {
   Duration step_timeout = timing::kHandshakeStepTimeout;
   AdmissionOptions admission;
   IssuerOptions issuer;
+  std::shared_ptr<TokenVerifier> token_verifier;  // Null unless phones may log in with a token.
 };
 
 // Reads the keys `key_prefix`_rate_per_s and `key_prefix`_burst.
@@ -27,5 +29,8 @@ RateLimit read_rate_limit(const service::ConfigValue& table, const std::string& 
 
 // Reads the [handshake] table. Of `issuer`, it sets only `identity_limit`.
 HandshakeOptions read_handshake_options(const service::ConfigValue& table);
+
+// Reads the [token] table, which may be absent.
+std::optional<TokenOptions> read_token_options(const service::ConfigValue& table);
 
 }  // namespace sigedge::proxy

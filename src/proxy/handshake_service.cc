@@ -11,8 +11,7 @@
 #include "crypto/system_random.h"
 #include "net/descriptor_reserve.h"
 #include "net/tcp.h"
-#include "net/tls_session.h"
-#include "proxy/handshake_metrics.h"
+#include "proxy/handshake_session.h"
 #include "proxy/handshake_thread_pool.h"
 #include "proxy/source_key.h"
 #include "service/log.h"
@@ -30,15 +29,6 @@ constexpr Duration kDescriptorRetryDelay = 1s;
 
 }  // namespace
 
-// The part of a connection that belongs to a pool thread while a step is queued or running.
-struct TlsStep {
-  net::TlsSessionOptions options;
-  std::optional<net::TlsSession> session;
-  Bytes input;
-  Bytes request;
-  Result<> result;
-};
-
 struct HandshakeConnection;
 // Owns the connections, keyed by deadline.
 using HandshakeConnectionTable = std::multimap<MonotonicTime, std::shared_ptr<HandshakeConnection>>;
@@ -46,10 +36,12 @@ using HandshakeConnectionTable = std::multimap<MonotonicTime, std::shared_ptr<Ha
 struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   enum class Phase : std::uint8_t { kPreamble, kTlsInput, kTlsStep, kStoreWrite, kClosing };
 
+  // From Phase::kStoreWrite on.
+  [[nodiscard]] AuthenticatedPhone& get_phone() const { return **session->get_result(); }
+
   Phase phase = Phase::kPreamble;
   HandshakePriority priority{};
   SocketAddress peer;
-  InstanceId instance;  // From Phase::kStoreWrite on.
   MonotonicTime accepted_at;
   HandshakeConnectionTable::iterator table_entry;
   // Set if its source already had its share of the connections.
@@ -62,7 +54,7 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   net::FileDescriptor socket;
   std::optional<net::DescriptorWatcher> preamble_watcher;
   std::optional<net::TcpStream> stream;
-  std::shared_ptr<TlsStep> tls;
+  std::shared_ptr<HandshakeSession> session;  // It belongs to a pool thread in Phase::kTlsStep.
 };
 
 namespace {
@@ -227,9 +219,8 @@ class HandshakeService::State {
 
     connection.phase = Phase::kTlsInput;
     connection.priority = std::get<HandshakePriority>(decision);
-    connection.tls = std::make_shared<TlsStep>();
-    connection.tls->options = {.alpn = std::string(kAlpnProtocol),
-                               .verification_time = callbacks_.get_cluster_time()};
+    connection.session = std::make_shared<HandshakeSession>(
+        *tls_context_, options_.token_verifier.get(), *callbacks_.get_cluster_time());
     // Otherwise the verdict shares a segment with the ServerHello.
     if (client_hello.empty()) send_admission(connection);
     handle_tls_input(connection, client_hello);
@@ -262,56 +253,48 @@ class HandshakeService::State {
   void submit_tls_step(Connection& connection) {
     connection.phase = connection.input.empty() ? Phase::kTlsInput : Phase::kTlsStep;
     if (connection.input.empty()) return;
-    connection.tls->input = std::exchange(connection.input, {});
 
     // A live connection implies a live State, and the pool's threads end before the State does.
-    auto step = [this, tls = connection.tls.get(), weak_connection = connection.weak_from_this()] {
-      if (!tls->session) tls->session.emplace(*tls_context_, net::TlsSide::kServer, tls->options);
-      tls->result = tls->session->process_input(tls->input, tls->request);
+    auto step = [this, session = connection.session.get(),
+                 input = std::exchange(connection.input, {}),
+                 weak_connection = connection.weak_from_this()] {
+      session->process_input(input);
       loop_.post([this, weak_connection] {
         if (const auto live_connection = weak_connection.lock())
           complete_tls_step(*live_connection);
       });
     };
-    thread_pool_.submit_step(connection.priority, connection.tls, std::move(step));
+    thread_pool_.submit_step(connection.priority, connection.session, std::move(step));
   }
 
   void complete_tls_step(Connection& connection) {
-    TlsStep& tls = *connection.tls;
+    net::TlsSession& tls = connection.session->get_tls_session();
     send_admission(connection);
-    if (!tls.session->get_output().empty()) {
-      connection.stream->write(tls.session->get_output());
-      tls.session->clear_output();
+    if (!tls.get_output().empty()) {
+      connection.stream->write(tls.get_output());
+      tls.clear_output();
       // Only the first flight extends the deadline, so slow input cannot keep a connection open.
       if (std::exchange(connection.priority, HandshakePriority::kInProgress) !=
           HandshakePriority::kInProgress) {
         set_timeout(connection, options_.step_timeout);
       }
     }
-    if (!tls.result) {
-      const bool is_certificate = tls.session->has_certificate_error();
-      report_failure(connection,
-                     is_certificate ? FailureReason::kCertificate : FailureReason::kMalformed,
-                     tls.result.error().message);
-      return close_after_flush(connection);
-    }
-    if (tls.request.size() < FlowRequest::kSize) return submit_tls_step(connection);
-    handle_flow_request(connection);
+    const std::optional<LoginResult>& result = connection.session->get_result();
+    if (!result) return submit_tls_step(connection);
+    if (!*result) return report_login_failure(connection, LoginFailure(result->error()));
+    establish_flow(connection);
   }
 
-  void handle_flow_request(Connection& connection) {
-    const std::optional<FlowRequest> request = decode_flow_request(connection.tls->request);
-    if (!request) {
-      report_failure(connection, FailureReason::kMalformed, "invalid flow request");
-      return send_response(connection, FlowDenial::kInvalidRequest);
-    }
-    const net::TlsSession& session = *connection.tls->session;
-    const AuthenticatedPhone phone{.identity = session.get_peer().identity,
-                                   .instance = request->instance,
-                                   .ip = connection.peer.ip,
-                                   .certificate_expires_at = session.get_peer().not_after,
-                                   .certificate_serial = session.get_peer().serial,
-                                   .chain_ids = session.get_peer().chain_ids};
+  void report_login_failure(Connection& connection, const LoginFailure& failure) {
+    report_failure(connection, failure.reason, failure.message);
+    if (failure.denial) return send_response(connection, *failure.denial);
+    close_after_flush(connection);
+  }
+
+  void establish_flow(Connection& connection) {
+    AuthenticatedPhone& phone = connection.get_phone();
+    phone.ip = connection.peer.ip;
+    const net::TlsSession& session = connection.session->get_tls_session();
     const auto export_secret = [&](const FlowId& flow_id) {
       SecretKey secret;
       session.export_keying_material(kExporterLabel, make_exporter_context(flow_id),
@@ -319,7 +302,6 @@ class HandshakeService::State {
       return secret;
     };
     connection.phase = Phase::kStoreWrite;
-    connection.instance = request->instance;
     set_timeout(connection, options_.step_timeout);
     granter_.establish_flow(
         net::read_monotonic_time(), phone, export_secret,
@@ -332,11 +314,11 @@ class HandshakeService::State {
   }
 
   void send_result(Connection& connection, const GrantResult& result) {
-    const net::CertificateInfo& certificate = connection.tls->session->get_peer();
+    const AuthenticatedPhone& phone = connection.get_phone();
     const Overloaded count_result{
         [&](const FlowGrant& grant) -> FlowResponse {
           metrics_.count_established(net::read_monotonic_time() - connection.accepted_at,
-                                     certificate.not_after - grant.issued_at);
+                                     phone.certificate_expires_at - grant.issued_at);
           return grant;
         },
         [&](const Refusal& refusal) -> FlowResponse {
@@ -349,7 +331,7 @@ class HandshakeService::State {
           const FailureReason reason = denial == FlowDenial::kRevoked
                                            ? FailureReason::kRevoked
                                            : FailureReason::kInvalidIdentity;
-          report_failure(connection, reason, certificate.identity);
+          report_failure(connection, reason, phone.identity);
           record_rejection(connection, "denied", to_string(reason));
           return denial;
         }};
@@ -359,13 +341,13 @@ class HandshakeService::State {
   void record_rejection(const Connection& connection, std::string_view outcome,
                         std::string_view reason) const {
     if (!callbacks_.record_rejection) return;
-    const std::string& identity = connection.tls->session->get_peer().identity;
-    callbacks_.record_rejection(identity, make_endpoint_id(identity, connection.instance),
+    const AuthenticatedPhone& phone = connection.get_phone();
+    callbacks_.record_rejection(phone.identity, make_endpoint_id(phone.identity, phone.instance),
                                 fmt::format("handshake {}: {}", outcome, reason));
   }
 
   void send_response(Connection& connection, const FlowResponse& response) {
-    net::TlsSession& session = *connection.tls->session;
+    net::TlsSession& session = connection.session->get_tls_session();
     session.write_plaintext(encode_flow_response(response));
     session.write_close_notify();
     connection.stream->write(session.get_output());
@@ -374,7 +356,7 @@ class HandshakeService::State {
 
   void close_after_flush(Connection& connection) {
     connection.phase = Phase::kClosing;
-    connection.tls.reset();
+    connection.session.reset();
     connection.stream->close_after_flush();
     set_timeout(connection, kHandshakeLingerTimeout);
   }

@@ -30,7 +30,7 @@ class ProxyProcess final : private ProxyEnvironment {
         tick_timer_(node.get_loop(), [this] { handle_tick(); }) {
     node.set_readiness_check([this] { return lifecycle_.check_readiness(); });
     node.set_drain_hook([this] { lifecycle_.start_drain(); });
-    node.set_reload_hooks({.load_files = [this] { return reload_phone_tls_context(); },
+    node.set_reload_hooks({.load_files = [this] { return reload_phone_credentials(); },
                            .on_reloaded = [this] { update_inputs(); }});
     notify_startup_ = node.defer_startup_notification();
     tick_timer_.start_periodic(Worker::kTickInterval);
@@ -56,6 +56,15 @@ class ProxyProcess final : private ProxyEnvironment {
       input = std::move(view);
       update_inputs();
     };
+  }
+
+  Result<> reload_phone_credentials() {
+    TokenVerifier* const verifier = config_.handshake.token_verifier.get();
+    if (verifier == nullptr) return reload_phone_tls_context();
+    const auto keys = TokenKeys::load(verifier->get_options().jwks_path);
+    Result<> result = keys ? reload_phone_tls_context() : keys.error();
+    if (result) verifier->set_keys(*keys);
+    return result;
   }
 
   Result<> reload_phone_tls_context() {

@@ -25,9 +25,11 @@ std::vector<FuzzTarget> make_listener_targets();
 FuzzTarget make_client_target();
 FuzzTarget make_worker_target();
 FuzzTarget make_relay_target();
+FuzzTarget make_token_target();
 
 inline std::vector<FuzzTarget> make_all_targets() {
-  std::vector<FuzzTarget> targets{make_client_target(), make_worker_target(), make_relay_target()};
+  std::vector<FuzzTarget> targets{make_client_target(), make_worker_target(), make_relay_target(),
+                                  make_token_target()};
   for (const auto& group : {make_protocol_targets(), make_store_targets(), make_sip_targets(),
                             make_control_targets(), make_listener_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());

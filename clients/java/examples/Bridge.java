@@ -36,8 +36,12 @@ public final class Bridge {
     Config config = new Config();
     config.proxies = arguments[0];
     config.serviceName = arguments[1];
-    config.certificatePem = readFile(arguments[2]);
-    config.privateKey = parsePrivateKey(readFile(arguments[3]));
+    if (arguments[2].equals("--token")) {
+      config.tokenProvider = wasRefused -> readFile(arguments[3]);
+    } else {
+      config.certificatePem = readFile(arguments[2]);
+      config.privateKey = parsePrivateKey(readFile(arguments[3]));
+    }
     config.authorityPem = readFile(arguments[4]);
     config.instance = arguments[5];
     client = new Client(config, System::nanoTime);

@@ -46,6 +46,7 @@ class Client:
         self._close_reason: str | None = None
         self._status = Status()  # A copy, so that any thread can read the properties.
         self._handshake_failure: Event | None = None
+        self._token_task: asyncio.Task[None] | None = None
         self._unread_messages: collections.deque[bytes] = collections.deque()
         self._send_results: dict[int, asyncio.Future[Event | None]] = {}
         self._send_lock = asyncio.Lock()  # Keeps the order of sends that wait for queue space.
@@ -150,6 +151,7 @@ class Client:
     def _close(self, reason: str) -> None:
         self._close_reason = self._close_reason or reason
         self._status = self._status._replace(routes=())
+        self._replace_token_task(None)
         native, self._native = self._native, None
         if native:
             asyncio.get_running_loop().remove_reader(native.descriptor)
@@ -189,6 +191,21 @@ class Client:
         if not (result := self._send_results.pop(message_id)).cancelled():
             result.set_result(event)
 
+    def _replace_token_task(self, task: asyncio.Task[None] | None) -> None:
+        if self._token_task:
+            self._token_task.cancel()
+        self._token_task = task
+
+    async def _provide_token(self, was_refused: bool) -> None:
+        assert self._config.token_provider
+        token = None
+        try:
+            token = (await self._config.token_provider(was_refused)).encode()
+        except Exception:
+            logger.exception("token_provider failed")
+        if self._native:
+            self._native.provide_token(token)
+
     def _update_receive_pause(self) -> None:
         if self._native:
             self._native.set_receive_paused(len(self._unread_messages) >= MAX_UNREAD_COUNT)
@@ -211,6 +228,8 @@ class Client:
             case EventType.HANDSHAKE_FAILED | EventType.CREDENTIAL_ERROR:
                 logger.warning("%s", event.error)
                 self._handshake_failure = event
+            case EventType.TOKEN_REQUESTED:
+                self._replace_token_task(asyncio.create_task(self._provide_token(event.is_refused)))
             case EventType.CERTIFICATE_EXPIRING:
                 logger.warning("the certificate expires at %s", time.ctime(event.expiry_time))
             case EventType.CLIENT_FAILED:

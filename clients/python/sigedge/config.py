@@ -1,6 +1,6 @@
 """The configuration of a Client."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,13 +15,17 @@ class Config:
 
     `instance_id` has 16 bytes. It must differ between devices that share an identity, and should
     stay the same across restarts.
+
+    `token_provider` replaces `certificate_path` and `key_path`, and returns the JWT of each
+    handshake. That may be a cached one, unless its argument says that the last one was refused.
     """
 
     proxy_addresses: Sequence[Address]
     service_name: str
     authority_path: Path | str
-    certificate_path: Path | str
-    key_path: Path | str
+    certificate_path: Path | str | None = None
+    key_path: Path | str | None = None
+    token_provider: Callable[[bool], Awaitable[str]] | None = None
     instance_id: bytes
     disable_tcp_fallback: bool = False
 

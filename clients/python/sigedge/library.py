@@ -28,6 +28,7 @@ class EventType(enum.IntEnum):
     CREDENTIAL_ERROR = 5
     CLIENT_FAILED = 6
     CERTIFICATE_EXPIRING = 7
+    TOKEN_REQUESTED = 15
 
 
 class Event(NamedTuple):
@@ -52,7 +53,7 @@ class _ConfigStruct(ctypes.Structure):
         ("certificate", c_char_p), ("key", c_char_p), ("authority", c_char_p),
         ("instance", c_char_p), ("credentials_are_pem", c_bool), ("disable_tcp_fallback", c_bool),
         ("sign", c_void_p), ("sign_data", c_void_p), ("instance_id", c_char_p),
-        ("signs_asynchronously", c_bool),
+        ("signs_asynchronously", c_bool), ("uses_token", c_bool),
     ]
 
 
@@ -99,6 +100,7 @@ def load_library() -> ctypes.CDLL:
         library.sigedge_open.restype = c_void_p
         library.sigedge_send.argtypes = [c_void_p, c_char_p, c_size_t, POINTER(c_uint64)]
         library.sigedge_set_receive_paused.argtypes = [c_void_p, c_bool]
+        library.sigedge_provide_token.argtypes = [c_void_p, c_char_p]
         library.sigedge_get_status.restype = POINTER(_StatusStruct)
     except (OSError, AttributeError) as error:
         raise ImportError(
@@ -136,11 +138,12 @@ class NativeClient:
             struct_size=ctypes.sizeof(_ConfigStruct),
             proxies=proxies.encode(),
             service_name=config.service_name.encode(),
-            certificate=os.fsencode(config.certificate_path),
-            key=os.fsencode(config.key_path),
+            certificate=os.fsencode(config.certificate_path) if config.certificate_path else None,
+            key=os.fsencode(config.key_path) if config.key_path else None,
             authority=os.fsencode(config.authority_path),
             instance_id=bytes(config.instance_id),
             disable_tcp_fallback=config.disable_tcp_fallback,
+            uses_token=config.token_provider is not None,
         )
         self._library = load_library()
         self._callback = _Callback(convert_event)
@@ -166,6 +169,9 @@ class NativeClient:
 
     def set_receive_paused(self, is_paused: bool) -> None:
         self._library.sigedge_set_receive_paused(self._handle, is_paused)
+
+    def provide_token(self, token: bytes | None) -> None:
+        self._library.sigedge_provide_token(self._handle, token)
 
     def notify_network_change(self) -> None:
         self._library.sigedge_notify_network_change(self._handle)

@@ -36,13 +36,14 @@ namespace {
 Result<std::shared_ptr<net::TlsContext>> load_credentials(const sigedge_config& config) {
   if (config.credentials_are_pem)
     return parse_credentials(config, config.certificate, config.authority);
+  if (config.uses_token) return net::TlsContext::load({.authority = config.authority});
   if (!has_external_key(config))
     return net::TlsContext::load({config.certificate, config.key, config.authority});
   const Result<std::string> certificate = net::read_text_file(config.certificate);
   if (!certificate) return certificate.error();
   const Result<std::string> authority = net::read_text_file(config.authority);
   if (!authority) return authority.error();
-  return parse_credentials(config, *certificate, *authority);
+  return parse_credentials(config, certificate->c_str(), *authority);
 }
 
 Result<ConnectionOptions> convert_config(const sigedge_config* unchecked_config) {
@@ -72,6 +73,7 @@ ConnectionCallbacks adapt_callback(sigedge_client* client) {
   callbacks.on_handshake_failure = convert_and_report;
   callbacks.on_certificate_expiring = convert_and_report;
   callbacks.on_signature_request = convert_and_report;
+  callbacks.on_token_request = convert_and_report;
   return callbacks;
 }
 
@@ -181,6 +183,11 @@ void sigedge_complete_signature(sigedge_client* client, uint64_t message_id, con
     client->connection->complete_signature(message_id,
                                            {static_cast<const std::uint8_t*>(signature), size});
   });
+}
+
+void sigedge_provide_token(sigedge_client* client, const char* token) {
+  client->run_guarded(
+      [&] { client->connection->provide_token(sigedge::client::convert_token(token)); });
 }
 
 const sigedge_status* sigedge_get_status(sigedge_client* client) {

@@ -35,13 +35,16 @@ Result<sigedge_config> validate_config(const sigedge_config* config) {
     return Error{"key and sign are set, expected only one"};
   if (copy.signs_asynchronously && (copy.sign != nullptr || copy.key != nullptr))
     return Error{"signs_asynchronously is true and key or sign is set, expected only one"};
+  if (copy.uses_token &&
+      (copy.certificate != nullptr || copy.key != nullptr || has_external_key(copy)))
+    return Error{"uses_token is true and a certificate or key is set, expected only one"};
   if (copy.instance != nullptr && copy.instance_id != nullptr)
     return Error{"instance and instance_id are set, expected only one"};
   for (const auto& [name, value] :
        {std::pair{"proxies", copy.proxies},
         {"service_name", copy.service_name},
-        {"certificate", copy.certificate},
-        {"key", has_external_key(copy) ? "external" : copy.key},
+        {"certificate", copy.uses_token ? "token" : copy.certificate},
+        {"key", has_external_key(copy) || copy.uses_token ? "external" : copy.key},
         {"authority", copy.authority},
         {"instance", copy.instance_id != nullptr ? "binary" : copy.instance}}) {
     if (value == nullptr || *value == '\0') {
@@ -56,8 +59,9 @@ std::vector<std::string> split_proxy_list(const char* proxies) {
 }
 
 Result<std::shared_ptr<net::TlsContext>> parse_credentials(const sigedge_config& config,
-                                                           std::string_view certificate_pem,
+                                                           const char* certificate_pem,
                                                            std::string_view authority_pem) {
+  if (config.uses_token) return net::TlsContext::parse_authority(authority_pem);
   if (!has_external_key(config))
     return net::TlsContext::parse({certificate_pem, config.key, authority_pem});
   if (config.signs_asynchronously) {
@@ -83,6 +87,11 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
                           : InstanceId{copy_prefix<InstanceId::kSize>(
                                 ByteView(config.instance_id, InstanceId::kSize))},
           .signs_asynchronously = config.signs_asynchronously};
+}
+
+Result<std::string> convert_token(const char* token) {
+  if (token == nullptr) return Error{"the application has no token"};
+  return std::string(token);
 }
 
 sigedge_address convert_address(const SocketAddress& address) {
@@ -120,6 +129,10 @@ sigedge_event convert_event(const SignatureRequested& event) {
           .message = event.digest.data(),
           .message_size = event.digest.size(),
           .message_id = event.request_id};
+}
+
+sigedge_event convert_event(const TokenRequested& event) {
+  return {.type = SIGEDGE_EVENT_TOKEN_REQUESTED, .is_refused = event.was_refused};
 }
 
 sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& result,

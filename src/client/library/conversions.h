@@ -19,10 +19,12 @@ Result<sigedge_config> validate_config(const sigedge_config* config);
 std::vector<std::string> split_proxy_list(const char* proxies);
 // Takes the key's PEM text, or the signing function, from `config`.
 Result<std::shared_ptr<net::TlsContext>> parse_credentials(const sigedge_config& config,
-                                                           std::string_view certificate_pem,
+                                                           const char* certificate_pem,
                                                            std::string_view authority_pem);
 HandshakeOptions make_handshake_options(const sigedge_config& config,
                                         std::shared_ptr<net::TlsContext> tls_context);
+
+Result<std::string> convert_token(const char* token);
 
 sigedge_address convert_address(const SocketAddress& address);
 // The results refer to the arguments.
@@ -31,6 +33,7 @@ sigedge_event convert_event(const SendCompleted& event);
 sigedge_event convert_event(const HandshakeFailure& failure);
 sigedge_event convert_event(const CertificateExpiring& event);
 sigedge_event convert_event(const SignatureRequested& event);
+sigedge_event convert_event(const TokenRequested& event);
 
 sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& result,
                                    std::uint64_t* message_id);

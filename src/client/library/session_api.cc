@@ -238,6 +238,13 @@ void sigedge_session_complete_signature(sigedge_session* session, int64_t now_us
   });
 }
 
+void sigedge_session_provide_token(sigedge_session* session, int64_t now_us, const char* token) {
+  session->guard.run_function([&] {
+    session->core->provide_token(session->advance_time(now_us),
+                                 sigedge::client::convert_token(token));
+  });
+}
+
 const sigedge_status* sigedge_session_get_status(sigedge_session* session) {
   const bool is_updated = session->guard.run_function([&] {
     session->status.update_status(session->core->get_status(), session->core->list_routes(),

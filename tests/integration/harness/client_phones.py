@@ -18,8 +18,17 @@ CLIENT_KINDS = ["agent", "library", "python", *PLATFORMS]
 
 
 class PhoneFactory(contextlib.ExitStack):
-    def __init__(self, cluster: Cluster, ports: PortAllocator, log_directory: Path) -> None:
+    """With a `token_path`, its phones log in with the token that the file then has."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        ports: PortAllocator,
+        log_directory: Path,
+        token_path: Path | None = None,
+    ) -> None:
         super().__init__()
+        self._token_path = token_path
         self._cluster = cluster
         self._ports = ports
         self._log_directory = log_directory
@@ -27,19 +36,38 @@ class PhoneFactory(contextlib.ExitStack):
     def open_phone(self, kind: str, core: SipSocket) -> tuple[Any, Binding]:
         """Return a phone that is registered with `core`, and its binding."""
         if kind == "python":
-            python_phone = PythonPhone(self._cluster, self, core)
+            python_phone = PythonPhone(self._cluster, self, core, **self._make_python_overrides())
             return python_phone, python_phone.binding
-        phone: Any = LibraryPhone(self._cluster) if kind == "library" else self._open_socket(kind)
+        phone: Any = self._open_library() if kind == "library" else self._open_socket(kind)
         return phone, register_phone(self.enter_context(phone), core)
+
+    def _read_token(self, _was_refused: bool) -> str:
+        assert self._token_path
+        return self._token_path.read_text()
+
+    def _make_python_overrides(self) -> dict[str, Any]:
+        async def get_token(was_refused: bool) -> str:
+            return self._read_token(was_refused)
+
+        if not self._token_path:
+            return {}
+        return {"certificate_path": None, "key_path": None, "token_provider": get_token}
+
+    def _open_library(self) -> LibraryPhone:
+        return LibraryPhone(self._cluster, self._read_token if self._token_path else None)
 
     def _open_socket(self, kind: str) -> SipSocket:
         address = self._ports.allocate_address()
         if kind == "agent":
-            agent = self._cluster.start_agent()
+            path = self._token_path and self._cluster.write_token_agent_config(self._token_path)
+            agent = self._cluster.start_agent(config_path=path)
             self.callback(agent.kill)
             return SipSocket(address, Peer(agent.address, "tcp"))
         peer = Peer(self._ports.allocate_address())
-        arguments = [*make_phone_config(self._cluster).values(), peer.address.port, address.port]
+        config = make_phone_config(self._cluster)
+        if self._token_path:
+            config |= {"certificate": "--token", "key": self._token_path}
+        arguments = [*config.values(), peer.address.port, address.port]
         command = [*get_bridge_command(kind), *arguments]
         bridge = self.enter_context(ChildProcess(command, self._log_directory / "bridge.log"))
         wait_until(lambda: re.search("routes=[23]", bridge.read_log()), "two routes answer", 180)

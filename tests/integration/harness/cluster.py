@@ -154,6 +154,13 @@ class Cluster:
         config_path.write_text(text)
         return config_path
 
+    def write_token_agent_config(self, token_path: Path) -> Path:
+        """Write a copy of agent.toml that logs in with a token."""
+        config_path = self.directory / f"agent-{token_path.stem}.toml"
+        text = re.sub(r"(?m)^(certificate|key) = .*\n", "", self.agent_config_path.read_text())
+        config_path.write_text(f'token_file = "{token_path}"\n{text}')
+        return config_path
+
     def start_agent(
         self,
         identity: str | None = None,

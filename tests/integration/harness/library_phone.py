@@ -6,7 +6,7 @@ import enum
 import queue
 import select
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
 from harness.cluster import Cluster
@@ -23,7 +23,7 @@ EventType = enum.IntEnum(
     "EventType",
     "MESSAGE SEND_ACKNOWLEDGED SEND_FAILED STATUS_CHANGED HANDSHAKE_FAILED CREDENTIAL_ERROR "
     "CLIENT_FAILED CERTIFICATE_EXPIRING SEND_DATAGRAM OPEN_STREAM WRITE_STREAM CLOSE_STREAM "
-    "RESOLVE_NAMES REPLACE_UDP_SOCKETS SIGNATURE_REQUESTED",
+    "RESOLVE_NAMES REPLACE_UDP_SOCKETS SIGNATURE_REQUESTED TOKEN_REQUESTED",
     start=0,
 )
 SignFunction = ctypes.CFUNCTYPE(
@@ -46,6 +46,7 @@ class ConfigStruct(ctypes.Structure):
         ("sign_data", ctypes.c_void_p),
         ("instance_id", ctypes.c_void_p),
         ("signs_asynchronously", ctypes.c_bool),
+        ("uses_token", ctypes.c_bool),
     ]
 
 
@@ -67,6 +68,8 @@ class EventStruct(ctypes.Structure):
         ("message_id", ctypes.c_uint64),
         ("error", ctypes.c_char_p),
         ("expiry_time", ctypes.c_int64),
+        ("stream_members", ctypes.c_uint8 * 36),
+        ("is_refused", ctypes.c_bool),
     ]
 
 
@@ -100,12 +103,21 @@ class LibraryPhone:
     """Polls a sigedge_client on a thread, and can replace a SipSocket as a phone.
 
     `overrides` sets members of sigedge_config. Raises ValueError if sigedge_open fails.
+    `get_token` replaces the certificate. It receives the `is_refused` of each request.
     """
 
     address = Address("phone.invalid", 5060)
     default_peer = last_source = Peer(address, "tcp")
 
-    def __init__(self, cluster: Cluster, **overrides: object) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        get_token: Callable[[bool], str | None] | None = None,
+        **overrides: object,
+    ) -> None:
+        if get_token:
+            overrides = {"uses_token": True, "certificate": None, "key": None, **overrides}
+        self._get_token = get_token
         self.send_results: dict[int, EventType] = {}
         self.expiry_times: list[int] = []
         self.signature_requests: queue.Queue[tuple[int, bytes]] = queue.Queue()
@@ -224,6 +236,9 @@ class LibraryPhone:
         elif event.type == EventType.SIGNATURE_REQUESTED:
             digest = ctypes.string_at(event.message, event.message_size)
             self.signature_requests.put((event.message_id, digest))
+        elif event.type == EventType.TOKEN_REQUESTED and self._get_token:
+            token = self._get_token(event.is_refused)
+            self.call_function("provide_token", None if token is None else token.encode())
         elif event.message_id:
             self.send_results[event.message_id] = EventType(event.type)
         elif event.error:
@@ -231,8 +246,9 @@ class LibraryPhone:
 
     def _make_config(self, overrides: dict[str, object]) -> ConfigStruct:
         # The first release's size also lets this class load that release's library.
-        has_external_key = overrides.keys() & {"sign", "signs_asynchronously"}
-        size = ctypes.sizeof(ConfigStruct) if has_external_key else ConfigStruct.sign.offset
+        first_size = ConfigStruct.sign.offset
+        is_newer = any(getattr(ConfigStruct, name).offset >= first_size for name in overrides)
+        size = ctypes.sizeof(ConfigStruct) if is_newer else first_size
         config = ConfigStruct(struct_size=size, instance=b"%d" % id(self))
         for name, value in (make_phone_config(self._cluster) | overrides).items():
             is_text = value is not None and (name, ctypes.c_char_p) in ConfigStruct._fields_

@@ -31,6 +31,7 @@ public final class Client {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
   private DatagramChannel udpChannel;
   private PrivateKey privateKey;
+  private TokenProvider tokenProvider;
   private long handle;
   private boolean hasIpv4Error; // Since the latest RESOLVE_NAMES event.
   private long nextLookupTimeUs;
@@ -43,6 +44,7 @@ public final class Client {
     this.nanosecondClock = nanosecondClock;
     startTimeNs = nanosecondClock.getAsLong();
     privateKey = config.privateKey;
+    tokenProvider = config.tokenProvider;
     handle = Session.create(Session.encodeConfig(config));
     try {
       selector = Selector.open();
@@ -93,10 +95,11 @@ public final class Client {
     Session.notifyWake(startUpdate(), readTime());
   }
 
-  /** Replaces the certificate, key and authority. The identity must stay the same. */
+  /** Replaces the credentials and the authority. The identity must stay the same. */
   public synchronized void setCredentials(Config config) {
     Session.setCredentials(startUpdate(), readTime(), Session.encodeConfig(config));
     privateKey = config.privateKey;
+    tokenProvider = config.tokenProvider;
   }
 
   /** Call after a RESOLVE_NAMES event, with the format of {@link Config#proxies}. */
@@ -228,6 +231,9 @@ public final class Client {
       case SIGNATURE_REQUESTED:
         startSignature(event, privateKey);
         break;
+      case TOKEN_REQUESTED:
+        startTokenRequest(event, tokenProvider);
+        break;
       case RESOLVE_NAMES:
         hasIpv4Error = false;
         nextLookupTimeUs = readTime() + MIN_LOOKUP_INTERVAL_US;
@@ -242,9 +248,17 @@ public final class Client {
 
   /** A hardware keystore can take seconds, during which the current flow must keep working. */
   private void startSignature(Event request, PrivateKey key) {
-    Runnable task =
-        () -> completeSignature(request.messageId, Session.signDigest(key, request.message));
-    Thread thread = new Thread(task, "sigedge-signature");
+    startThread("sigedge-signature",
+        () -> completeSignature(request.messageId, Session.signDigest(key, request.message)));
+  }
+
+  private void startTokenRequest(Event request, TokenProvider provider) {
+    startThread(
+        "sigedge-token", () -> provideToken(Session.fetchToken(provider, request.isRefused)));
+  }
+
+  private static void startThread(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
     thread.setDaemon(true);
     thread.start();
   }
@@ -253,6 +267,10 @@ public final class Client {
     if (isClosed) return;
     Session.completeSignature(
         startUpdate(), readTime(), requestId, Session.copyToBuffer(signature), signature.length);
+  }
+
+  private synchronized void provideToken(ByteBuffer token) {
+    if (!isClosed) Session.provideToken(startUpdate(), readTime(), token);
   }
 
   private void sendDatagram(Event event) {

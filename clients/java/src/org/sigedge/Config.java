@@ -2,7 +2,10 @@ package org.sigedge;
 
 import java.security.PrivateKey;
 
-/** The members are those of sigedge_config in sigedge.h. All are required. */
+/**
+ * The members are those of sigedge_config in sigedge.h. Set either `tokenProvider`, or
+ * `certificatePem` and `privateKey`.
+ */
 public final class Config {
   /** "IP:PORT", or several separated by commas. */
   public String proxies;
@@ -14,4 +17,6 @@ public final class Config {
 
   /** An EC key that can sign with NONEwithECDSA. It is never exported. */
   public PrivateKey privateKey;
+
+  public TokenProvider tokenProvider;
 }

@@ -30,9 +30,14 @@ final class Session {
   }
 
   static ByteBuffer encodeConfig(Config config) {
-    Objects.requireNonNull(config.privateKey, "privateKey is null, expected an EC key");
+    if (config.tokenProvider == null) {
+      Objects.requireNonNull(config.privateKey, "privateKey is null, expected an EC key");
+    } else if (config.certificatePem != null || config.privateKey != null) {
+      throw new IllegalArgumentException(
+          "tokenProvider and a certificate or key are set, expected only one");
+    }
     return encodeTexts(config.proxies, config.serviceName, config.certificatePem,
-        config.authorityPem, config.instance);
+        config.authorityPem, config.instance, config.tokenProvider != null ? "token" : "");
   }
 
   /** An empty result fails the handshake, which is then retried. */
@@ -44,6 +49,15 @@ final class Session {
       return signature.sign();
     } catch (GeneralSecurityException | ProviderException error) {
       return new byte[0];
+    }
+  }
+
+  /** A null result fails the handshake, which is then retried. */
+  static ByteBuffer fetchToken(TokenProvider provider, boolean wasRefused) {
+    try {
+      return encodeTexts(Objects.requireNonNull(provider.getToken(wasRefused)));
+    } catch (Exception error) {
+      return null;
     }
   }
 
@@ -64,6 +78,7 @@ final class Session {
       long handle, long nowUs, long streamId, ByteBuffer data, int size);
   static native void completeSignature(
       long handle, long nowUs, long requestId, ByteBuffer signature, int size);
+  static native void provideToken(long handle, long nowUs, ByteBuffer token);
   static native void notifyStreamClosed(long handle, long nowUs, long streamId, ByteBuffer reason);
 
   static native void notifyNetworkChange(long handle, long nowUs);
