@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxHealthyDelay = 1s;
 
+// After a burst, operations wait for others to share their packets, unless a batch is full
+// (journal/1343-cheaper-stores.md).
+constexpr Duration kFlushInterval = 8ms;
+constexpr int kFlushBurstCount = 8;
+constexpr std::size_t kFullBatchSize = 16;
+
 constexpr Duration kMinRetryScanInterval = 5ms;
 // Keeps the scans below about 5% of the thread's time, however many operations wait.
 constexpr Duration kScanIntervalPerOperation = 2us;
@@ -55,14 +61,17 @@ void QuorumClient::handle_timeout(MonotonicTime now) {
   for (Operation& operation : std::exchange(refused_, {})) {
     invoke_callback(operation, Outcome::kUnavailable);
   }
-  if (std::exchange(has_unsent_batch_, false)) {
+  if (now >= next_flush_at_ && std::exchange(has_unsent_batch_, false)) {
+    next_flush_at_ =
+        std::max(next_flush_at_, now - kFlushBurstCount * kFlushInterval) + kFlushInterval;
     for (NodeIndex node = 0; node < links_.get_node_count(); ++node) flush_batch(now, node);
   }
 }
 
 MonotonicTime QuorumClient::get_next_deadline() const {
-  if (has_unsent_batch_ || !refused_.empty()) return {};
-  return operations_.empty() ? next_link_check_at_ : std::min(next_link_check_at_, next_retry_at_);
+  if (!refused_.empty()) return {};
+  return std::min({next_link_check_at_, operations_.empty() ? kNoDeadline : next_retry_at_,
+                   has_unsent_batch_ ? next_flush_at_ : kNoDeadline});
 }
 
 bool QuorumClient::has_write_quorum(MonotonicTime now) const {
@@ -155,7 +164,9 @@ bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& oper
   const std::size_t partition_index = get_partition_index(operation.record.flow_id);
   const auto get_rank = [&](NodeIndex node) {
     const StoreLink& link = links_.get_link(node);
-    return std::pair(!link.status.serving[partition_index], link.read_delay.estimate_delay(now));
+    const Duration packet_cost = batches_[node].reads.ids.empty() ? kFlushInterval : 0ms;
+    return std::pair(!link.status.serving[partition_index],
+                     link.read_delay.estimate_delay(now) + packet_cost);
   };
   const NodeSet asked_before = operation.asked;
   std::optional<NodeIndex> fastest;
@@ -180,7 +191,7 @@ bool QuorumClient::should_ask_again(MonotonicTime now, const Operation& operatio
 void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id,
                                  Operation& operation) {
   operation.last_asked = node;
-  operation.last_asked_at = now;
+  operation.last_asked_at = std::max(now, next_flush_at_);
   operation.asked.set(node);
   operation.pending.set(node);
   has_unsent_batch_ = true;
@@ -192,7 +203,9 @@ void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id
     batch.reads.ids.push_back(id);
     batch.reads.flow_ids.push_back(operation.record.flow_id);
   }
-  if (batch.writes.ids.size() + batch.reads.ids.size() == kMaxBatchSize) flush_batch(now, node);
+  const std::size_t batch_size = batch.writes.ids.size() + batch.reads.ids.size();
+  if (batch_size == kFullBatchSize) next_flush_at_ = std::min(next_flush_at_, now);
+  if (batch_size == kMaxBatchSize) flush_batch(now, node);
 }
 
 void QuorumClient::flush_batch(MonotonicTime now, NodeIndex node) {

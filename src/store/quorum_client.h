@@ -53,7 +53,7 @@ class QuorumClient final : private LinkObserver {
 
   // Sends the batched requests, hedges reads and fails late operations.
   void handle_timeout(MonotonicTime now);
-  // Any call, also to get_links(), can change it. It is in the past while a batch is unsent.
+  // Any call, also to get_links(), can change it. It can be in the past.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   // Whether enough stores are ready, writable and responsive for some write to succeed.
@@ -108,6 +108,7 @@ class QuorumClient final : private LinkObserver {
   std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
   std::vector<Batch> batches_;  // By NodeIndex.
   bool has_unsent_batch_ = false;
+  MonotonicTime next_flush_at_;
   Operations operations_;
   std::vector<Operation> refused_;  // They exceeded kMaxOperationCount.
   RequestId next_id_ = 1;
