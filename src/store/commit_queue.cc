@@ -51,6 +51,13 @@ void CommitQueue::commit_changes(Callback callback) {
   }
 }
 
+void CommitQueue::group_changes(const std::function<void()>& make_changes) {
+  is_grouping_ = true;
+  make_changes();
+  is_grouping_ = false;
+  start_next_commit();
+}
+
 void CommitQueue::delete_expired_segment(ClusterTime cutoff) {
   expiry_cutoff_ = cutoff;
   start_next_commit();
@@ -89,7 +96,7 @@ void CommitQueue::handle_commit(bool is_durable) {
 }
 
 void CommitQueue::start_next_commit() {
-  if (running_) return;
+  if (running_ || is_grouping_) return;
   const std::optional<ClusterTime> cutoff = std::exchange(expiry_cutoff_, std::nullopt);
   if (const auto segment = cutoff ? index_.find_expired_segment(*cutoff) : std::nullopt) {
     running_ = Batch();

@@ -31,6 +31,8 @@ class CommitQueue {
   // Invokes `callback`, possibly during this call, once everything inserted so far is on disk or
   // has failed.
   void commit_changes(Callback callback);
+  // No commit starts while `make_changes` runs.
+  void group_changes(const std::function<void()>& make_changes);
   // Before the next batch, deletes one segment whose records all expired before `cutoff`, if any.
   void delete_expired_segment(ClusterTime cutoff);
   // Commits a batch even if it is empty, to update is_writable().
@@ -70,6 +72,7 @@ class CommitQueue {
   Batch open_;
   std::optional<Batch> running_;
   std::optional<ClusterTime> expiry_cutoff_;
+  bool is_grouping_ = false;
   bool is_writable_ = true;
   bool is_stalled_ = false;
 };

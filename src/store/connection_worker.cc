@@ -16,9 +16,9 @@ constexpr Duration kMaxReadQueueDelay = 250ms;
 
 ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
                                    control::RecordServer admin_records, Duration batch_interval,
-                                   const Storage& storage,
+                                   const DiskStorage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
-                                   ReaderPool& readers, StoreMetrics& metrics,
+                                   ReaderPool& readers, WriteBatcher& writes, StoreMetrics& metrics,
                                    ForwardRequests forward_requests)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
@@ -31,6 +31,7 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
       storage_(storage),
       snapshot_(snapshot),
       readers_(readers),
+      writes_(writes),
       metrics_(metrics),
       forward_requests_(std::move(forward_requests)) {
   thread_.enable_monitoring();
@@ -43,6 +44,7 @@ ConnectionWorker::~ConnectionWorker() {
 }
 
 void ConnectionWorker::add_connection(ConnectionId connection_id, net::FileDescriptor socket) {
+  ++connection_count_;
   const auto shared_socket = std::make_shared<net::FileDescriptor>(std::move(socket));
   thread_.get_loop().post([=, this] { open_channel(connection_id, std::move(*shared_socket)); });
 }
@@ -83,6 +85,7 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
 
 void ConnectionWorker::remove_connection(ConnectionId connection_id) {
   metrics_.connections.add_value(-1);
+  --connection_count_;
   connections_.erase(connection_id);
 }
 
@@ -93,7 +96,10 @@ void ConnectionWorker::handle_message(ConnectionId connection_id, const Connecti
       message, is_proxy ? Requester::kClient : Requester::kStore, connection.peer_name);
   if (!request) return metrics_.invalid_requests.increment();
   if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
-    split_reads(connection_id, *request, *reads);
+    handle_reads(connection_id, *request, *reads);
+  } else if (std::holds_alternative<WriteRequest>(request->body)) {
+    if (!writes_.add_write({connection_id, *std::move(request)}))
+      metrics_.request_queue_drops.increment();
   } else if (std::holds_alternative<FetchRequest>(request->body)) {
     submit_queries({{connection_id, *std::move(request)}});
   } else if (const auto reply = answer_query(net::read_monotonic_time(), *snapshot_.get_value(),
@@ -106,8 +112,15 @@ void ConnectionWorker::handle_message(ConnectionId connection_id, const Connecti
   flush_task_.schedule();
 }
 
-void ConnectionWorker::split_reads(ConnectionId connection_id, const Request& request,
-                                   const ReadRequest& reads) {
+void ConnectionWorker::handle_reads(ConnectionId connection_id, const Request& request,
+                                    const ReadRequest& reads) {
+  if (auto records = storage_.read_resident_records(reads.flow_ids)) {
+    const std::shared_ptr<const ReplicaSnapshot> snapshot = snapshot_.get_value();
+    ReadReply reply = make_read_reply(*snapshot, request.map_version, reads, *std::move(records));
+    count_reads(reply);
+    return send_reply(connection_id, encode_reply({snapshot->get_map_version(), request.sent_at,
+                                                   std::move(reply)}));
+  }
   for (std::size_t offset = 0; offset < reads.ids.size(); offset += kMaxReadsPerTask) {
     const std::size_t count = std::min(kMaxReadsPerTask, reads.ids.size() - offset);
     const auto ids = std::span(reads.ids).subspan(offset, count);

@@ -1,25 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <unordered_map>
 
 #include "control/control_client.h"
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
+#include "store/disk_storage.h"
 #include "store/reader_pool.h"
-#include "store/replica.h"
 #include "store/shared_value.h"
 #include "store/store_metrics.h"
+#include "store/write_batcher.h"
 
 namespace sigedge::store {
 
-struct ReceivedRequest {
-  ConnectionId connection_id = 0;
-  Request request;
-};
-
-// A thread that serves a share of a store's incoming connections. It passes reads to the reader
-// pool and writes to the replica, in one batch for each loop iteration. The public methods are
-// thread-safe.
+// A thread that serves a share of a store's incoming connections. It answers reads of records in
+// memory, and passes other reads to the reader pool, writes to the batcher, and the rest to the
+// replica. The public methods are thread-safe.
 class ConnectionWorker {
  public:
   // `size` is the total size of the encoded requests.
@@ -28,12 +25,14 @@ class ConnectionWorker {
   // The references must outlive the worker. `forward_requests` runs on the worker's thread.
   ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
                    control::RecordServer admin_records, Duration batch_interval,
-                   const Storage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
-                   ReaderPool& readers, StoreMetrics& metrics, ForwardRequests forward_requests);
+                   const DiskStorage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
+                   ReaderPool& readers, WriteBatcher& writes, StoreMetrics& metrics,
+                   ForwardRequests forward_requests);
   ~ConnectionWorker();
 
   void add_connection(ConnectionId connection_id, net::FileDescriptor socket);
   void post_reply(ConnectionId connection_id, Bytes message);
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
 
  private:
   struct Connection {
@@ -45,7 +44,7 @@ class ConnectionWorker {
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
   void remove_connection(ConnectionId connection_id);
   void handle_message(ConnectionId connection_id, const Connection& connection, ByteView message);
-  void split_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
+  void handle_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
   void submit_queries(std::vector<ReceivedRequest> queries);
   void flush_reads();
   void flush_requests();
@@ -57,13 +56,15 @@ class ConnectionWorker {
   net::ChannelOptions options_;
   // Its replies run on the thread that destroys the worker, and check that it still exists.
   std::shared_ptr<control::RecordServer> admin_records_;
-  const Storage& storage_;
+  const DiskStorage& storage_;
   const SharedValue<ReplicaSnapshot>& snapshot_;
   ReaderPool& readers_;
+  WriteBatcher& writes_;
   StoreMetrics& metrics_;
   ForwardRequests forward_requests_;
   net::LoopThread thread_{"store-worker"};
   std::unordered_map<ConnectionId, Connection> connections_;
+  std::atomic<std::size_t> connection_count_ = 0;  // Includes those that are posted.
 
   // The requests of the current iteration.
   std::vector<ReceivedRequest> reads_;

@@ -19,6 +19,9 @@ class DiskStorage final : public Storage {
 
   [[nodiscard]] Result<std::vector<std::optional<SealedRecord>>> read_records(
       std::span<const FlowId> flow_ids) const override;
+  [[nodiscard]] auto read_resident_records(std::span<const FlowId> flow_ids) const {
+    return database_->read_resident_records(flow_ids);
+  }
   [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(const FlowId& first,
                                                               std::size_t max_count) const override;
   [[nodiscard]] bool has_read_error() const override { return failed_repeat_count_ > 0; }

@@ -3,29 +3,6 @@
 namespace sigedge::store {
 namespace {
 
-ReadReply answer_read(const ReplicaSnapshot& snapshot, const Storage& storage,
-                      std::uint64_t map_version, const ReadRequest& request) {
-  ReadReply reply;
-  reply.results.reserve(request.ids.size());
-  for (const RequestId id : request.ids) reply.results.push_back({.id = id});
-  if (snapshot.readable.none()) return reply;
-
-  auto records = storage.read_records(request.flow_ids);
-  for (std::size_t index = 0; index < request.ids.size(); ++index) {
-    OperationResult& result = reply.results[index];
-    const std::size_t partition_index = get_partition_index(request.flow_ids[index]);
-    if (!records || !snapshot.readable[partition_index]) continue;
-    result.record = std::move((*records)[index]);
-    if (result.record) {
-      result.outcome = Outcome::kFound;
-    } else if (snapshot.complete[partition_index] &&
-               snapshot.is_current(partition_index, map_version)) {
-      result.outcome = Outcome::kAbsent;
-    }
-  }
-  return reply;
-}
-
 std::optional<FetchReply> answer_fetch(const Storage& storage, const FetchRequest& request) {
   auto records = storage.scan_bucket(request.first, kMaxBatchSize + 1);
   if (!records) return std::nullopt;
@@ -63,7 +40,9 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
     return Reply{snapshot.get_map_version(), request.sent_at, std::move(body)};
   };
   if (const auto* read = std::get_if<ReadRequest>(&request.body)) {
-    return make_reply(answer_read(snapshot, storage, request.map_version, *read));
+    auto records = snapshot.readable.any() ? storage.read_records(read->flow_ids) : Error{};
+    if (!records) return make_reply(make_read_reply(snapshot, request.map_version, *read, {}));
+    return make_reply(make_read_reply(snapshot, request.map_version, *read, *std::move(records)));
   }
   if (const auto* fetch = std::get_if<FetchRequest>(&request.body);
       fetch != nullptr && snapshot.knows_exclusions) {
@@ -75,6 +54,27 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
     return make_reply(make_status_reply(now, snapshot, *status, request.map_version));
   }
   return std::nullopt;
+}
+
+ReadReply make_read_reply(const ReplicaSnapshot& snapshot, std::uint64_t requester_map_version,
+                          const ReadRequest& request,
+                          std::vector<std::optional<SealedRecord>> records) {
+  ReadReply reply;
+  reply.results.reserve(request.ids.size());
+  for (const RequestId id : request.ids) reply.results.push_back({.id = id});
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    OperationResult& result = reply.results[index];
+    const std::size_t partition_index = get_partition_index(request.flow_ids[index]);
+    if (!snapshot.readable[partition_index]) continue;
+    result.record = std::move(records[index]);
+    if (result.record) {
+      result.outcome = Outcome::kFound;
+    } else if (snapshot.complete[partition_index] &&
+               snapshot.is_current(partition_index, requester_map_version)) {
+      result.outcome = Outcome::kAbsent;
+    }
+  }
+  return reply;
 }
 
 StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,

@@ -38,6 +38,10 @@ std::optional<Request> decode_permitted_request(ByteView message, Requester requ
 std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,
                                   const Storage& storage, const Request& request);
 
+// `records` has an element for each flow ID of `request`, or none if they were not read.
+ReadReply make_read_reply(const ReplicaSnapshot& snapshot, std::uint64_t requester_map_version,
+                          const ReadRequest& request,
+                          std::vector<std::optional<SealedRecord>> records);
 StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
                               const StatusRequest& request, std::uint64_t requester_map_version);
 

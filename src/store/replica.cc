@@ -80,6 +80,13 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   }
 }
 
+void Replica::handle_requests(MonotonicTime now, std::vector<ReceivedRequest> requests) {
+  queue_.group_changes([&] {
+    for (auto& [connection_id, request] : requests)
+      handle_request(now, connection_id, std::move(request));
+  });
+}
+
 void Replica::handle_commit(MonotonicTime now, bool is_durable) {
   queue_.handle_commit(is_durable);
   advance_state(now);

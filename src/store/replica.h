@@ -9,6 +9,11 @@ namespace sigedge::store {
 // Names an incoming connection. The caller chooses it and never reuses it.
 using ConnectionId = std::uint64_t;
 
+struct ReceivedRequest {
+  ConnectionId connection_id = 0;
+  Request request;
+};
+
 // The effects of a Replica besides its links. No method may call back into the Replica.
 class ReplicaOutput : public GenerationSigner {
  public:
@@ -51,6 +56,8 @@ class Replica final : private LinkObserver {
   void handle_control_map(MonotonicTime now, const std::shared_ptr<const PartitionMap>& map);
   // `request` comes from decode_permitted_request().
   void handle_request(MonotonicTime now, ConnectionId connection_id, Request request);
+  // As handle_request() for each. Their writes share a commit.
+  void handle_requests(MonotonicTime now, std::vector<ReceivedRequest> requests);
   // Receives the events of the connections that `link_output` opens.
   [[nodiscard]] StoreLinks& get_links() { return links_; }
   // The commit that Storage::start_commit() began has ended. A failed one changed nothing that

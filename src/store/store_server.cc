@@ -7,6 +7,8 @@ namespace sigedge::store {
 namespace {
 
 constexpr std::size_t kMaxForwardedBytes = std::size_t{32} << 20;
+// A worker gets so many before the next gets any, because its requests share wake-ups.
+constexpr std::size_t kConnectionsPerWorker = 128;
 // Shared storage can fail briefly, which is the more likely cause if a peer is degraded too.
 constexpr int kMaxReadRepeatCount = 60;
 constexpr int kMaxReadRepeatCountWithDegradedPeer = 90;
@@ -41,20 +43,28 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                     replica_.handle_tick(now);
                     publish_snapshot();
                   }),
-      readers_(config.reader_count) {
+      readers_(config.reader_count),
+      writes_(loop_, [this](std::vector<ReceivedRequest> writes) {
+        replica_.handle_requests(net::read_monotonic_time(), std::move(writes));
+        publish_snapshot();
+      }) {
   peer_channels_.set_links(replica_.get_links());
   publish_snapshot();
   tick_timer_.start_periodic(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(node.get_tls_context(), control.get_record_server(),
-                          config.batch_interval, storage_, snapshot_, readers_, metrics_,
+                          config.batch_interval, storage_, snapshot_, readers_, writes_, metrics_,
                           std::bind_front(&StoreServer::forward_requests, this));
   }
 }
 
 void StoreServer::add_connection(net::FileDescriptor socket) {
-  const ConnectionId connection_id = next_connection_id_++;
-  workers_[connection_id % workers_.size()].add_connection(connection_id, std::move(socket));
+  const auto worker = std::ranges::min_element(workers_, {}, [](const ConnectionWorker& other) {
+    return other.get_connection_count() / kConnectionsPerWorker;
+  });
+  worker->add_connection(
+      accepted_connection_count_++ * workers_.size() + (worker - workers_.begin()),
+      std::move(socket));
 }
 
 void StoreServer::handle_control_map(const std::shared_ptr<const PartitionMap>& map) {
@@ -145,9 +155,7 @@ void StoreServer::forward_requests(std::vector<ReceivedRequest> requests, std::s
   forwarded_byte_count_ += size;
   post_to_replica([=, this, requests = std::move(requests)](MonotonicTime now) mutable {
     forwarded_byte_count_ -= size;
-    for (auto& [connection_id, request] : requests) {
-      replica_.handle_request(now, connection_id, std::move(request));
-    }
+    replica_.handle_requests(now, std::move(requests));
   });
 }
 

@@ -60,7 +60,7 @@ class StoreServer final : private ReplicaOutput {
   // Expires with the server, which cancels its posted tasks.
   std::shared_ptr<const void> lifetime_ = std::make_shared<char>();
   std::atomic<std::size_t> forwarded_byte_count_ = 0;
-  ConnectionId next_connection_id_ = 0;
+  std::uint64_t accepted_connection_count_ = 0;
 
   DiskStorage storage_;
   StoreChannels peer_channels_;
@@ -68,6 +68,7 @@ class StoreServer final : private ReplicaOutput {
   SharedValue<ReplicaSnapshot> snapshot_;
   net::Timer tick_timer_;
   ReaderPool readers_;
+  WriteBatcher writes_;
   std::deque<ConnectionWorker> workers_;  // A connection ID modulo their count selects one.
 };
 

@@ -1,0 +1,95 @@
+// Operations share packets and commits under load, and do not wait without it.
+#include <gtest/gtest.h>
+
+#include "store/write_batcher.h"
+#include "unit/store/test_cluster.h"
+
+namespace sigedge::store {
+namespace {
+
+ReceivedRequest make_write(std::uint64_t number, ClusterTime created_at = kTestStartTime) {
+  return {0, {1, {}, WriteRequest{{number}, {make_test_record(number, created_at)}}}};
+}
+
+class WriteBatcherTest : public testing::Test {
+ protected:
+  void add_writes(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index)
+      ASSERT_TRUE(batcher_.add_write(make_write(0)));
+  }
+
+  net::EventLoop loop_;
+  std::vector<std::size_t> batch_sizes_;
+  WriteBatcher batcher_{loop_,
+                        [this](const auto& writes) { batch_sizes_.push_back(writes.size()); }};
+};
+
+TEST_F(WriteBatcherTest, OnlyAWriteAfterAnIdleIntervalOrAFullBatchSkipsTheWait) {
+  const MonotonicTime start_time = net::read_monotonic_time();
+  add_writes(1);
+  loop_.run_once();
+  add_writes(2);
+  ASSERT_EQ(batch_sizes_.size(), 1);
+  ASSERT_TRUE(loop_.run_until([&] { return batch_sizes_.size() == 2; }, 30s));
+  EXPECT_GE(net::read_monotonic_time() - start_time, WriteBatcher::kInterval);
+  add_writes(WriteBatcher::kFullRecordCount);
+  loop_.run_once();
+  EXPECT_EQ(batch_sizes_, (std::vector<std::size_t>{1, 2, WriteBatcher::kFullRecordCount}));
+}
+
+TEST_F(WriteBatcherTest, RefusesWritesPastItsLimit) {
+  add_writes(WriteBatcher::kMaxRecordCount);
+  EXPECT_FALSE(batcher_.add_write(make_write(0)));
+  loop_.run_once();
+  add_writes(1);
+}
+
+class BatchingTest : public testing::Test, public TestCluster {
+ protected:
+  void SetUp() override {
+    start_stores({0, 1, 2});
+    ASSERT_TRUE(wait_until_ready());
+    record_ = write_records(1).at(0);
+    run_for(1s);
+  }
+
+  // Starts `count` reads at each of `step_count` times, `interval` apart. Returns the number of
+  // requests.
+  std::size_t count_requests(int step_count, Duration interval, int count = 1) {
+    std::size_t request_count = 0;
+    for (int step = 0; step < step_count; ++step) {
+      for (int index = 0; index < count; ++index)
+        client.read_record(now, record_.flow_id,
+                           [this](const ReadResult& result) { found_count_ += result ? 1 : 0; });
+      client.handle_timeout(now);
+      for (const auto& [index, connection] : client_connections.by_store) {
+        request_count += std::ranges::count_if(connection.requests, [](const Bytes& request) {
+          return std::holds_alternative<ReadRequest>(decode_request(request).value().body);
+        });
+      }
+      run_for(interval);
+    }
+    return request_count;
+  }
+
+  SealedRecord record_;
+  std::size_t found_count_ = 0;
+};
+
+TEST_F(BatchingTest, ReadsShareRequestsOnlyAtAHighRate) {
+  EXPECT_EQ(count_requests(100, 10ms), 100);
+  EXPECT_LT(count_requests(400, kStep), 120);
+  EXPECT_GE(count_requests(10, kStep, /*count=*/16), 10) << "a full batch does not wait";
+  run_for(20ms);
+  EXPECT_EQ(found_count_, 100 + 400 + 160);
+}
+
+TEST_F(BatchingTest, WritesThatArriveTogetherShareACommit) {
+  ASSERT_TRUE(run_until([&] { return !stores[0].storage->has_pending_commit(); }));
+  stores[0].replica->handle_requests(
+      now, {make_write(100, get_true_time()), make_write(101, get_true_time())});
+  EXPECT_EQ(stores[0].storage->get_pending_commit().records.size(), 2);
+}
+
+}  // namespace
+}  // namespace sigedge::store
