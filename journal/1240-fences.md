@@ -34,6 +34,8 @@ the successor, and that the fence is the *other* proxy's.
 **A wrong count.** The first version had 16 bits of the successor and 24 of the epoch, and overflowed a full datagram, which has four spare bytes. Their XOR is shorter and safer: at another
 gateway it gives a random epoch, which matches a fence with a probability of 2^-32 for each proxy.
 
+**A duplicate in the simulator.** The short epoch was at first the last four bytes. The simulator clones the proxies' random state, as I1 allows, so one proxy's fence counted for another in 2 of 200 seeds. It now includes the generation.
+
 An **avoided** gateway gets no fence, because it returns within seconds. If the other proxy has no trunk, the substitute returns the copy, and the slow gateway delivers it.
 
 ## Result

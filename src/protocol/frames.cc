@@ -255,7 +255,8 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
 }  // namespace
 
 ShortEpoch shorten_epoch(const Epoch& epoch) {
-  return ShortEpoch{ByteReader(ByteView(epoch.bytes).last(4)).read_u32()};
+  ByteReader reader(epoch.bytes);
+  return ShortEpoch{reader.read_u32() ^ reader.read_u32() ^ reader.read_u32()};
 }
 
 Succession Succession::read_from(ByteReader& reader) {

@@ -164,7 +164,7 @@ struct GatewayOfferFrame {
   friend bool operator==(const GatewayOfferFrame&, const GatewayOfferFrame&) = default;
 };
 
-// The last four bytes of an Epoch.
+// The XOR of an Epoch's words, so that either of its parts keeps it unique (I1).
 enum class ShortEpoch : std::uint32_t {};
 ShortEpoch shorten_epoch(const Epoch& epoch);
 

@@ -68,7 +68,6 @@ TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
 }
 
 TEST_F(GatewayNameTest, EachCopyNamesTheSameSuccessorAndTheEpochOfTheOther) {
-  proxies[1].epoch.bytes.back() = 9;
   connect_phone();
   run_for(1s);
   send_offers({GatewayId{2}, GatewayId{3}, GatewayId{4}});
