@@ -11,7 +11,7 @@ copied, loaded twice, or loaded by two processes at once.
 **Keys.** A process that loads saved state draws a **client epoch**: 64 random bits, not 0. It follows the proxy's epoch in the context of both directions' keys.
 The process that made the handshake has client epoch 0, and the keys and datagrams of 0.4.0. The state has no counter and no message ID.
 
-**Datagrams.** A resumed process's uplink datagrams start with 0x18 plus twice the traffic class. The sequence number's upper half, which was always 0, is the first half of the
+**Datagrams.** A resumed process's uplink datagrams have the bit 0x80 in their first byte. The sequence number's upper half, which was always 0, is the first half of the
 client epoch, and 4 more header bytes are the second. Flow ID, epoch and those 8 bytes thus still tell two datagrams apart, also those of clones. A full fragment leaves no
 room, so these datagrams have up to 1,204 bytes. Downlink datagrams are unchanged: a process knows its own client epoch.
 

@@ -133,6 +133,9 @@ inline validate_path() {
     processes[loop_index].is_obsolete =
         processes[loop_index].has_ended && loop_index != current.client_epoch
   }
+#ifndef WITHOUT_I14_TOKEN_END
+  candidate_token = 0;
+#endif
   has_path = true
 }
 
@@ -145,8 +148,11 @@ inline send_downlink(recipient, echoed_sequence, challenge_token) {
   downlink_count++
 }
 
-#ifdef WITHOUT_I4_FLOW_FLOOR
+#if defined(WITHOUT_I4_FLOW_FLOOR)
 #define NEW_CLIENT_FLOOR 0
+#elif defined(WITHOUT_I4_PREVIOUS_CANDIDATE)
+#define NEW_CLIENT_FLOOR \
+  (candidate.client_epoch == NO_CLIENT -> FLOW_HIGHEST : current.highest)
 #else
 #define NEW_CLIENT_FLOOR FLOW_HIGHEST
 #endif
@@ -229,7 +235,8 @@ proctype run_proxy() {
         chosen = 0
       }
     }
-  :: d_step { has_accepted && !has_path -> validate_path() }
+  /* The current client epoch validates its first address, or a new one. */
+  :: d_step { has_accepted -> validate_path() }
   :: d_step { has_accepted -> reload_flow() }
   :: d_step {
       has_accepted && downlink_count < MAX_DOWNLINK_COUNT ->
