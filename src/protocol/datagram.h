@@ -21,15 +21,22 @@ inline constexpr std::size_t kTrafficClassCount = 4;
 
 inline constexpr std::size_t kDatagramFlowIdOffset = 1;
 
+// Random in each process that resumes a saved flow, and selects that process's keys (I2). It is 0
+// in the process that made the handshake.
+enum class ClientEpoch : std::uint64_t {};
+// Set in the first byte of an uplink datagram whose client epoch is not 0.
+inline constexpr std::uint8_t kResumedTypeBit = 0x80;
+
 struct DatagramHeader {
   Direction direction{};
   FlowId flow_id;
   Epoch epoch;
   std::uint64_t sequence_number = 0;
   TrafficClass traffic_class{};
+  ClientEpoch client_epoch{};  // Only an uplink datagram names it.
 };
 
-using DatagramBuffer = ByteArray<kMaxDatagramSize>;
+using DatagramBuffer = ByteArray<kMaxResumedDatagramSize>;
 using PlaintextBuffer = ByteArray<kMaxPlaintextSize>;
 
 // Returns nothing if the size or the first byte of `datagram` is invalid. The header is not
@@ -42,7 +49,7 @@ inline TrafficClass get_traffic_class(ByteView datagram) {
 }
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
-                           const Epoch& epoch);
+                           const Epoch& epoch, ClientEpoch client_epoch = {});
 
 // Returns the plaintext, which is in `buffer`, or nothing if `datagram` is not authentic. Requires
 // that decode_datagram_header() accepted `datagram`.
@@ -54,8 +61,11 @@ std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,
 // nonces.
 class DatagramSealer {
  public:
-  DatagramSealer(Direction direction, std::uint64_t first_sequence_number)
-      : direction_(direction), next_sequence_number_(first_sequence_number) {}
+  DatagramSealer(Direction direction, std::uint64_t first_sequence_number,
+                 ClientEpoch client_epoch = {})
+      : direction_(direction),
+        client_epoch_(client_epoch),
+        next_sequence_number_(first_sequence_number) {}
   DatagramSealer(const DatagramSealer&) = delete;
   DatagramSealer& operator=(const DatagramSealer&) = delete;
 
@@ -64,10 +74,14 @@ class DatagramSealer {
                          ByteView plaintext, DatagramBuffer& buffer,
                          TrafficClass traffic_class = {});
 
+  void skip_sequence_numbers(std::uint64_t count) { next_sequence_number_ += count; }
+
+  [[nodiscard]] ClientEpoch get_client_epoch() const { return client_epoch_; }
   [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
 
  private:
   Direction direction_;
+  ClientEpoch client_epoch_;
   std::uint64_t next_sequence_number_;
 };
 

@@ -6,7 +6,8 @@
 
 namespace sigedge {
 
-inline constexpr std::size_t kMaxFramedDatagramSize = sizeof(std::uint16_t) + kMaxDatagramSize;
+inline constexpr std::size_t kMaxFramedDatagramSize =
+    sizeof(std::uint16_t) + kMaxResumedDatagramSize;
 using FramedDatagramBuffer = ByteArray<kMaxFramedDatagramSize>;
 
 // Returns the bytes to write, which are in `buffer`.

@@ -74,6 +74,7 @@ struct FrameBodyWriter {
     writer.write_u8(static_cast<std::uint8_t>(frame.priority));
     frame.succession.write_to(writer);
   }
+  void operator()(const SequenceFloorFrame& frame) const { writer.write_u32(frame.highest_number); }
   void operator()(const RenewFrame& /*frame*/) const {}
   void operator()(const RefusalFrame& frame) const { writer.write_u64(frame.message_number); }
   void operator()(const OverloadFrame& frame) const {
@@ -243,6 +244,9 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       break;
     case OverloadFrame::kType:
       frames.emplace_back(read_overload(body));
+      break;
+    case SequenceFloorFrame::kType:
+      frames.emplace_back(SequenceFloorFrame{body.read_u32()});
       break;
     case RenewFrame::kType:
       frames.emplace_back(RenewFrame{});

@@ -253,12 +253,21 @@ struct OverloadFrame {
   bool is_busy = false;  // The proxy should be sent no second copies.
 };
 
+// Downlink: the proxy has discarded the echoed datagram, because another process of the flow has
+// used the sequence numbers up to `highest_number` (I4).
+struct SequenceFloorFrame {
+  static constexpr std::uint8_t kType = 0x28;
+
+  std::uint32_t highest_number = 0;
+};
+
 using Frame =
-    std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
-                 UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame,
-                 RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame, AlternateRoutesFrame,
-                 LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame, RenewFrame,
-                 RefusalFrame, RouteReportFrame, RoutePlanFrame, ProxyAddressFrame, OverloadFrame>;
+    std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, SequenceFloorFrame,
+                 RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame,
+                 CloseFrame, RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame,
+                 AlternateRoutesFrame, LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame,
+                 GatewayNameFrame, RenewFrame, RefusalFrame, RouteReportFrame, RoutePlanFrame,
+                 ProxyAddressFrame, OverloadFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

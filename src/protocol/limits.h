@@ -17,11 +17,17 @@ inline constexpr std::size_t kMaxDatagramSize = 1200;
 inline constexpr std::size_t kDatagramHeaderSize = 37;
 inline constexpr std::size_t kDatagramOverhead = kDatagramHeaderSize + kAeadTagSize;
 inline constexpr std::size_t kMaxPlaintextSize = kMaxDatagramSize - kDatagramOverhead;
+// The header of a resumed flow's uplink datagram is longer, and its plaintext is no shorter.
+inline constexpr std::size_t kResumedHeaderExtensionSize = 4;
+inline constexpr std::size_t kMaxResumedDatagramSize =
+    kMaxDatagramSize + kResumedHeaderExtensionSize;
 // A downlink plaintext starts with the echoed uplink sequence number (I6).
 inline constexpr std::size_t kMaxDownlinkFramesSize = kMaxPlaintextSize - sizeof(std::uint64_t);
 
 // An uplink sequence number is less than this, so that a proxy stores a replay floor in 32 bits.
 inline constexpr std::uint64_t kUplinkSequenceLimit = 0xffff'ffff;
+// A process that resumes a flow starts at this sequence number or above it.
+inline constexpr std::uint32_t kMinResumedSequenceNumber = 1 << 24;
 
 inline constexpr std::size_t kFragmentSize = 1104;
 inline constexpr std::size_t kMaxFragmentCount = 64;

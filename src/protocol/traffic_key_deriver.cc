@@ -7,12 +7,13 @@
 namespace sigedge {
 
 AeadKey TrafficKeyDeriver::derive_key(const SecretKey& flow_secret, Direction direction,
-                                      const FlowId& flow_id, const Epoch& epoch) {
+                                      const FlowId& flow_id, const Epoch& epoch,
+                                      ClientEpoch client_epoch) {
   if (!hmac_ || flow_id != flow_id_) {
     hmac_.emplace(flow_secret);
     flow_id_ = flow_id;
   }
-  return expand_traffic_key(direction, flow_id, epoch,
+  return expand_traffic_key(direction, flow_id, epoch, client_epoch,
                             std::bind_front(&KeyedHmac::expand_label, &*hmac_));
 }
 

@@ -11,7 +11,7 @@ class TrafficKeyDeriver {
  public:
   // `flow_secret` must be the same in all calls with one `flow_id`.
   AeadKey derive_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
-                     const Epoch& epoch);
+                     const Epoch& epoch, ClientEpoch client_epoch);
 
  private:
   FlowId flow_id_;

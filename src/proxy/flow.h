@@ -55,7 +55,8 @@ struct Flow {
   CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
-  std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
+  std::uint32_t epoch_number : 24 = 0;  // The worker's, when it last accepted a datagram.
+  bool is_resumed : 1 = false;          // ClientEpochTable has an entry for it.
   std::uint16_t revocation_number = 0;  // Of the view that `is_revoked` and `key_state` reflect.
   bool has_path : 1 = false;
   bool is_revoked : 1 = false;

@@ -22,7 +22,7 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
                                                         const PhonePath& candidate) {
   Challenges challenges;
   Validation& validation = validations_[flow.id];
-  if (!flow.is_validating || validation.candidate != candidate) {
+  if (!flow.is_validating || validation.candidate != candidate || validation.client_epoch) {
     flow.is_validating = true;
     validation = {.flow = &flow,
                   .candidate = candidate,
@@ -36,11 +36,35 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
     }
   }
   if (validation.state == State::kPending) {
-    validation.expires_at = now + kValidationTimeout;
-    expiry_queue_.emplace_back(validation.expires_at, flow.id);
+    extend_validation(now, validation);
     challenges.for_candidate = PathChallengeFrame{validation.candidate_token, flow.has_path};
   }
   return challenges;
+}
+
+// The token is random, so that a withheld answer to an earlier challenge is worthless.
+PathChallengeFrame PathValidator::challenge_client(MonotonicTime now, Flow& flow,
+                                                   const PhonePath& candidate,
+                                                   ClientEpoch client_epoch) {
+  Validation& validation = validations_[flow.id];
+  if (validation.client_epoch != client_epoch || validation.candidate != candidate) {
+    flow.is_validating = true;
+    validation = {.flow = &flow,
+                  .candidate = candidate,
+                  .candidate_token = random_.generate_u64(),
+                  .held_frames = std::move(validation.held_frames),
+                  .client_epoch = client_epoch};
+  }
+  extend_validation(now, validation);
+  return {validation.candidate_token};
+}
+
+bool PathValidator::is_client_response(const Flow& flow, const PhonePath& source,
+                                       ClientEpoch client_epoch, std::uint64_t token) const {
+  if (!flow.is_validating) return false;
+  const Validation& validation = validations_.at(flow.id);
+  return validation.client_epoch == client_epoch && validation.candidate == source &&
+         validation.candidate_token == token;
 }
 
 // No datagram comes from the empty path, and its token is never sent.
@@ -50,6 +74,7 @@ bool PathValidator::expects_response(const Flow& flow, const PhonePath& source,
                                      std::uint64_t token) const {
   if (!flow.is_validating) return false;
   const Validation& validation = validations_.at(flow.id);
+  if (validation.client_epoch) return token == validation.candidate_token;
   return source == validation.candidate || token == validation.previous_token;
 }
 
@@ -109,6 +134,11 @@ void PathValidator::remove_expired(MonotonicTime now) {
       cancel_validation(*entry->second.flow);
     }
   }
+}
+
+void PathValidator::extend_validation(MonotonicTime now, Validation& validation) {
+  validation.expires_at = now + kValidationTimeout;
+  expiry_queue_.emplace_back(validation.expires_at, validation.flow->id);
 }
 
 // A token outlives its validation, so that a phone can repeat a lost response with its next

@@ -26,6 +26,15 @@ class PathValidator {
   // Call for a flow's newest authentic datagram if it came from `candidate` instead of flow.path.
   Challenges challenge_path(MonotonicTime now, Flow& flow, const PhonePath& candidate);
 
+  // Call for the newest datagram of a client epoch that would replace the flow's current one (I14).
+  // The previous path is not challenged, because its process has usually ended.
+  PathChallengeFrame challenge_client(MonotonicTime now, Flow& flow, const PhonePath& candidate,
+                                      ClientEpoch client_epoch);
+
+  // Returns whether `token` answers the running challenge_client() with these arguments.
+  [[nodiscard]] bool is_client_response(const Flow& flow, const PhonePath& source,
+                                        ClientEpoch client_epoch, std::uint64_t token) const;
+
   // Lets hold_frame() keep frames for a flow that has no path and has yet to be challenged.
   void await_path(MonotonicTime now, Flow& flow);
 
@@ -58,8 +67,10 @@ class PathValidator {
     std::optional<std::uint64_t> previous_token;
     MonotonicTime expires_at;
     std::vector<Bytes> held_frames;
+    std::optional<ClientEpoch> client_epoch;  // Set by challenge_client().
   };
 
+  void extend_validation(MonotonicTime now, Validation& validation);
   [[nodiscard]] std::uint64_t derive_token(MonotonicTime now, const Flow& flow,
                                            const PhonePath& candidate) const;
   std::vector<Bytes> release_frames(Validation& validation);

@@ -88,7 +88,7 @@ PhoneSocket::PhoneSocket(net::EventLoop& loop, WorkerSockets sockets,
     : sockets_(std::move(sockets)),
       callbacks_(std::move(callbacks)),
       // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
-      receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
+      receiver_(kMaxResumedDatagramSize + 1, kReceiveBatchSize),
       sender_(sockets_.front()),
       flush_task_(loop, [this] { sender_.flush(); }) {
   while (inputs_.size() < kTrafficClassCount) {

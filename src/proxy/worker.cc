@@ -321,11 +321,12 @@ void Worker::forget_path(Flow& flow, std::string_view cause) {
 void Worker::evict_flow(Flow& flow, std::string_view cause) {
   if (flow.epoch_number == epoch_number_ && flow.expires_at > cluster_time_) {
     const std::size_t floor_count = replay_floors_.get_floor_count();
-    replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
+    replay_floors_.raise_floor(flow.id, flow.expires_at, client_epochs_.get_highest(flow));
     if (replay_floors_.get_floor_count() > floor_count) identity_limits_.count_replay_floor(flow);
   }
   forget_path(flow, cause);
   identity_limits_.remove_flow(flow);
+  client_epochs_.remove_flow(flow);
   --flow_counts_by_key_[flow.key_id];
   flows_.erase_flow(flow);
   if (replay_floors_.get_floor_count() > options_.max_replay_floor_count) {

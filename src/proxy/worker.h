@@ -7,6 +7,7 @@
 #include "protocol/datagram.h"
 #include "protocol/flow_record.h"
 #include "protocol/traffic_key_deriver.h"
+#include "proxy/client_epoch_table.h"
 #include "proxy/flow_table.h"
 #include "proxy/gateway_trunks.h"
 #include "proxy/hint_table.h"
@@ -105,6 +106,9 @@ class Worker {
   void answer_query(TrunkId trunk_id, const PresenceQuery& query);
   void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                    const FrameList& frames);
+  // Seals for the process that sent `trigger`, which need not be the flow's current one.
+  void send_reply(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger,
+                  const FrameList& frames);
   void send_encoded_frame(const Flow& flow, ByteView frame);
   void send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext);
   const TrafficKeys& get_traffic_keys(const Flow& flow);
@@ -128,7 +132,10 @@ class Worker {
   void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;
 
-  // worker_liveness.cc: whether the client of an endpoint's other flow still runs.
+  // worker_liveness.cc: which of an endpoint's clients still runs.
+  // Returns whether the datagram has made its client epoch the current one. If not, it is handled.
+  bool handle_candidate_frames(Flow& flow, const DatagramHeader& header, const PhonePath& source,
+                               const FrameList& frames);
   void send_liveness_challenge(const Flow& flow);
   void start_liveness_check(const Flow& candidate);
   void finish_liveness_checks();
@@ -139,7 +146,7 @@ class Worker {
   void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   void use_restored_hint(const EndpointId& endpoint, ByteView frame);
-  void send_resync(const Flow& flow, const PhonePath& path, std::uint64_t echo);
+  void send_resync(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger);
   void send_prompt(const Flow& flow, const PhonePath& path);
 
   const WorkerOptions options_;
@@ -162,6 +169,7 @@ class Worker {
   RateLimiter renewal_limiter_;
   IdentityLimits identity_limits_;
   ReplayFloorTable replay_floors_;
+  ClientEpochTable client_epochs_;
   LoadQueue load_queue_;
   PathValidator path_validator_;
   std::deque<LivenessCheck> liveness_checks_;  // By deadline.

@@ -19,6 +19,13 @@ RelayedFrame make_relayed_frame(const Flow& flow, const Frame& frame, PlaintextB
           .certificate_tag = flow.certificate_tag};
 }
 
+ByteView encode_plaintext(std::uint64_t echo, const FrameList& frames, PlaintextBuffer& buffer) {
+  ByteWriter plaintext(buffer);
+  plaintext.write_u64(echo);
+  for (const Frame& frame : frames) write_frame(plaintext, frame);
+  return plaintext.get_written();
+}
+
 PresenceReport make_presence_report(const Flow& flow) {
   return {.endpoint = flow.endpoint,
           .is_present = true,
@@ -87,16 +94,16 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
 
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext =
-      header.epoch == epoch_
+      header.epoch == epoch_ && header.client_epoch == client_epochs_.get_current(flow)
           ? open_datagram(get_traffic_keys(flow).uplink, datagram, buffer)
-          : open_datagram(
-                key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, header.epoch),
-                datagram, buffer);
+          : open_datagram(key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id,
+                                                  header.epoch, header.client_epoch),
+                          datagram, buffer);
   if (!plaintext) return count_drop(DropReason::kAuthentication);
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
   if (header.epoch != epoch_) {
-    send_resync(flow, source, header.sequence_number);
+    send_resync(flow, source, header);
     return count_drop(DropReason::kStaleEpoch);
   }
 
@@ -105,11 +112,16 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (!reader.is_valid() || header.sequence_number >= kUplinkSequenceLimit) {
     return count_drop(DropReason::kMalformed);
   }
-  if (!flow.window.try_accept(header.sequence_number)) return count_drop(DropReason::kReplay);
+  const Acceptance acceptance =
+      client_epochs_.try_accept(flow, header.client_epoch, header.sequence_number);
+  if (acceptance == Acceptance::kBelowFloor) {
+    send_reply(flow, source, header, {SequenceFloorFrame{client_epochs_.get_highest(flow)}});
+  }
+  if (acceptance < Acceptance::kCandidate) return count_drop(DropReason::kReplay);
   flow.epoch_number = epoch_number_;
   if (flow.key_state == KeyState::kRemoved) {
     if (find_frame<CloseFrame>(frames) != nullptr) return evict_flow(flow, "key removed");
-    send_frames(flow, source, flow.window.get_highest(), {RenewFrame{}});
+    send_reply(flow, source, header, {RenewFrame{}});
     return count_drop(DropReason::kRevoked);
   }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
@@ -131,6 +143,9 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
                                 }),
                  frames.end());
   }
+  if (acceptance == Acceptance::kCandidate &&
+      !handle_candidate_frames(flow, header, source, frames))
+    return;
   handle_frames(flow, source, frames, header.sequence_number);
 }
 
@@ -342,10 +357,17 @@ void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
 void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                          const FrameList& frames) {
   PlaintextBuffer buffer;
-  ByteWriter plaintext(buffer);
-  plaintext.write_u64(echo);
-  for (const Frame& frame : frames) write_frame(plaintext, frame);
-  send_plaintext(flow, path, plaintext.get_written());
+  send_plaintext(flow, path, encode_plaintext(echo, frames, buffer));
+}
+
+void Worker::send_reply(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger,
+                        const FrameList& frames) {
+  PlaintextBuffer plaintext_buffer;
+  const ByteView plaintext = encode_plaintext(trigger.sequence_number, frames, plaintext_buffer);
+  const AeadKey key = key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_,
+                                              trigger.client_epoch);
+  DatagramBuffer buffer;
+  output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
 }
 
 void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
@@ -364,9 +386,11 @@ void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView pl
 
 const TrafficKeys& Worker::get_traffic_keys(const Flow& flow) {
   if (flow.keys.epoch_number != epoch_number_) {
-    flow.keys = {key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, epoch_),
-                 key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_),
-                 epoch_number_};
+    const auto derive_key = [&,
+                             client_epoch = client_epochs_.get_current(flow)](Direction direction) {
+      return key_deriver_.derive_key(flow.secret, direction, flow.id, epoch_, client_epoch);
+    };
+    flow.keys = {derive_key(Direction::kUplink), derive_key(Direction::kDownlink), epoch_number_};
   }
   return flow.keys;
 }

@@ -1,5 +1,6 @@
-// The part of Worker that checks whether the client of an endpoint's newest flow still runs. A
-// proxy whose clock is behind dates a restarted phone's flow before its previous one.
+// The part of Worker that checks which of an endpoint's clients still runs. A flow can be resumed
+// by several processes, and a proxy whose clock is behind dates a restarted phone's flow before its
+// previous one.
 
 #include "proxy/worker.h"
 
@@ -11,6 +12,31 @@ constexpr Duration kLivenessTimeout = 4s;
 constexpr Duration kChallengeInterval = 1s;
 
 }  // namespace
+
+// Until it has answered, a candidate can only send messages (I14).
+bool Worker::handle_candidate_frames(Flow& flow, const DatagramHeader& header,
+                                     const PhonePath& source, const FrameList& frames) {
+  const auto* response = find_frame<PathResponseFrame>(frames);
+  if (response != nullptr &&
+      path_validator_.is_client_response(flow, source, header.client_epoch, response->token)) {
+    client_epochs_.promote_candidate(flow);
+    return true;
+  }
+  FrameList reply;
+  if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
+    reply = relay_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
+  }
+  if (find_frame<CloseFrame>(frames) != nullptr) return false;
+  if (header.sequence_number == client_epochs_.get_candidate_highest(flow)) {
+    reply.emplace_back(path_validator_.challenge_client(now_, flow, source, header.client_epoch));
+  }
+  if (find_frame<KeepaliveFrame>(frames) != nullptr) {
+    // No path is validated for the candidate, even if it has its predecessor's address.
+    answer_keepalive(flow, PhonePath{}, frames, /*is_new_path=*/true, reply);
+  }
+  if (!reply.empty()) send_reply(flow, source, header, reply);
+  return false;
+}
 
 void Worker::send_liveness_challenge(const Flow& flow) {
   send_frames(flow, flow.path, flow.window.get_highest(), {PathChallengeFrame{}});

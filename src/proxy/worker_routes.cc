@@ -132,13 +132,13 @@ void Worker::use_restored_hint(const EndpointId& endpoint, ByteView frame) {
 }
 
 // The datagram may have been meant for a proxy that had this address before.
-void Worker::send_resync(const Flow& flow, const PhonePath& path, std::uint64_t echo) {
+void Worker::send_resync(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger) {
   FrameList frames{ResyncFrame{proxy_id_}};
   const auto& members = view_.route_planner->get_members();
   if (const auto self = members.find(proxy_id_); self != members.end()) {
     frames.emplace_back(ProxyAddressFrame{self->second.select_address(path.address.ip.is_ipv4())});
   }
-  send_frames(flow, path, echo, frames);
+  send_reply(flow, path, trigger, frames);
 }
 
 // A phone answers any authentic datagram under an epoch that it lacks with keepalives. The alert

@@ -4,7 +4,8 @@ namespace sigedge::fuzz {
 namespace {
 
 AeadKey derive_datagram_key(const DatagramHeader& header) {
-  return derive_traffic_key({}, header.direction, header.flow_id, header.epoch);
+  return derive_traffic_key({}, header.direction, header.flow_id, header.epoch,
+                            header.client_epoch);
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ Bytes ValueGenerator::generate_datagram(const DatagramHeader& header, std::uint6
   ByteWriter writer(plaintext);
   if (header.direction == Direction::kDownlink) writer.write_u64(echo);
   writer.write_bytes(generate_frames(kMaxPlaintextSize - plaintext.size()));
-  DatagramSealer sealer(header.direction, header.sequence_number);
+  DatagramSealer sealer(header.direction, header.sequence_number, header.client_epoch);
   DatagramBuffer buffer;
   return copy_bytes(sealer.seal_datagram(derive_datagram_key(header), header.flow_id, header.epoch,
                                          plaintext, buffer));

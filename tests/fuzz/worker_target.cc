@@ -58,9 +58,12 @@ class WorkerHarness final : proxy::WorkerOutput {
 
   void receive_datagram(MonotonicTime now) {
     const DatagramHeader header{
-        Direction::kUplink, get_records()[generator_.generate_index(4)].flow_id,
+        Direction::kUplink,
+        get_records()[generator_.generate_index(4)].flow_id,
         generator_.generate_index(8) == 7 ? generator_.generate_epoch() : worker_->get_epoch(),
-        generator_.generate_index(8) == 7 ? generator_.generate_number() : ++sequence_number_};
+        generator_.generate_index(8) == 7 ? generator_.generate_number() : ++sequence_number_,
+        {},
+        ClientEpoch{generator_.generate_index(8) / 3U}};
     const proxy::PhonePath source{make_address(generator_.generate_index(2)),
                                   generator_.generate_transport()};
     worker_->handle_datagram(now, source, generator_.generate_datagram(header));

@@ -36,6 +36,15 @@ def test_key_schedule_matches(cipher):
     assert cipher.derive_key(datagram.DOWNLINK_LABEL, VECTORS["epoch"]) == VECTORS["downlink_key"]
 
 
+def test_resumed_flow_matches():
+    cipher = datagram.FlowCipher(VECTORS["flow_id"], VECTORS["flow_secret"], VECTORS["client_epoch"])
+    cipher.next_sequence_number = 0x79000001
+    sealed = cipher.seal_datagram(VECTORS["epoch"], VECTORS["resumed_keepalive_plaintext"])
+    assert sealed == VECTORS["resumed_keepalive_datagram"]
+    reply = datagram.parse_downlink_datagram(VECTORS["resumed_floor_datagram"])
+    assert cipher.open_datagram(reply) == VECTORS["resumed_floor_plaintext"]
+
+
 def test_preambles_match():
     grant = handshake.decode_response(VECTORS["grant_response"])
     assert handshake.NEW_FLOW_PREAMBLE == VECTORS["new_flow_preamble"]

@@ -75,6 +75,9 @@ struct FrameDescriber {
     return fmt::format("gateway({} quorum={})", describe_gateway(frame.gateway_id),
                        frame.diversion_quorum);
   }
+  std::string operator()(const SequenceFloorFrame& frame) const {
+    return fmt::format("floor({:x})", frame.highest_number);
+  }
   std::string operator()(const RenewFrame& /*frame*/) const { return "renew"; }
   std::string operator()(const OverloadFrame& frame) const {
     return fmt::format("overload fractions={} is_busy={}", fmt::join(frame.level.fractions, ","),
@@ -98,6 +101,9 @@ std::string describe_packet(const Packet& packet) {
                       encode_hex(ByteView(datagram.header.flow_id.bytes).last(2)),
                       encode_hex(ByteView(datagram.header.epoch.bytes).subspan(3, 3)),
                       datagram.header.sequence_number);
+  if (datagram.header.client_epoch != ClientEpoch{}) {
+    text += fmt::format(" client={:04x}", static_cast<std::uint16_t>(datagram.header.client_epoch));
+  }
   if (packet.direction == Direction::kDownlink) text += fmt::format(" echo={:x}", datagram.echo);
   for (const Frame& frame : datagram.frames) text += ' ' + std::visit(FrameDescriber{}, frame);
   return text;

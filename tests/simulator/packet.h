@@ -14,7 +14,7 @@ struct Datagram {
   Bytes bytes;
   bool is_authentic = false;  // If not, the members below are empty.
 
-  DatagramHeader header;
+  DatagramHeader header;  // With the client epoch of its key, also in a downlink datagram.
   const Host* phone = nullptr;
   Bytes plaintext;
   std::uint64_t echo = 0;

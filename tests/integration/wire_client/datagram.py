@@ -14,6 +14,7 @@ UPLINK_LABEL = b"sigedge uplink"
 DOWNLINK_LABEL = b"sigedge downlink"
 UPLINK_TYPE = 0x10
 DOWNLINK_TYPE = 0x11
+RESUMED_TYPE_BIT = 0x80
 HEADER = struct.Struct("!B16s12sQ")
 KEY_SIZE = 16
 IV_SIZE = 12
@@ -43,22 +44,26 @@ def parse_downlink_datagram(data: bytes) -> DownlinkDatagram:
 class FlowCipher:
     """A flow's secret and its one uplink counter. A copy of this object would reuse nonces."""
 
-    def __init__(self, flow_id: bytes, flow_secret: bytes) -> None:
+    def __init__(self, flow_id: bytes, flow_secret: bytes, client_epoch: bytes = b"") -> None:
+        """`client_epoch` has 8 bytes in a resumed flow."""
         self.flow_id = flow_id
         self._flow_secret = flow_secret
+        self._client_epoch = client_epoch
         self.next_sequence_number = 1
 
     def derive_key(self, label: bytes, epoch: bytes) -> bytes:
         size = KEY_SIZE + IV_SIZE
-        context = self.flow_id + epoch
+        context = self.flow_id + epoch + self._client_epoch
         info = struct.pack("!HB", size, len(label)) + label + bytes([len(context)]) + context
         return HKDFExpand(SHA256(), size, info).derive(self._flow_secret)
 
     def seal_datagram(self, epoch: bytes, plaintext: bytes) -> bytes:
         """Encrypt `plaintext` under the next sequence number."""
-        sequence_number = self.next_sequence_number
+        client_epoch = self._client_epoch
+        sequence_number = int.from_bytes(client_epoch[:4], "big") << 32 | self.next_sequence_number
         self.next_sequence_number += 1
-        header = HEADER.pack(UPLINK_TYPE, self.flow_id, epoch, sequence_number)
+        datagram_type = UPLINK_TYPE | (RESUMED_TYPE_BIT if client_epoch else 0)
+        header = HEADER.pack(datagram_type, self.flow_id, epoch, sequence_number) + client_epoch[4:]
         aead, nonce = self._prepare_aead(UPLINK_LABEL, epoch, sequence_number)
         return header + aead.encrypt(nonce, plaintext, header)
 

@@ -39,16 +39,19 @@ bool are_frames_valid(ByteView bytes) {
 }
 
 void expect_datagram_vector(const std::string& name, Direction direction,
-                            std::uint64_t sequence_number, const Bytes& plaintext) {
+                            std::uint64_t sequence_number, const Bytes& plaintext,
+                            ClientEpoch client_epoch = {}) {
   const auto flow_id = read_vector_id<FlowId>("flow_id");
   const auto epoch = read_vector_id<Epoch>("epoch");
-  const AeadKey key =
-      derive_traffic_key(SecretKey(read_vector("flow_secret")), direction, flow_id, epoch);
+  const AeadKey key = derive_traffic_key(SecretKey(read_vector("flow_secret")), direction, flow_id,
+                                         epoch, client_epoch);
+  const bool is_uplink = direction == Direction::kUplink;
+  const std::string prefix = client_epoch != ClientEpoch{} ? "resumed_" : "";
   EXPECT_EQ(copy_bytes(key.get_bytes()),
-            read_vector(direction == Direction::kUplink ? "uplink_key" : "downlink_key"));
+            read_vector(prefix + (is_uplink ? "uplink_key" : "downlink_key")));
   EXPECT_EQ(plaintext, read_vector(name + "_plaintext"));
 
-  DatagramSealer sealer(direction, sequence_number);
+  DatagramSealer sealer(direction, sequence_number, is_uplink ? client_epoch : ClientEpoch{});
   DatagramBuffer buffer;
   const ByteView datagram = sealer.seal_datagram(key, flow_id, epoch, plaintext, buffer);
   EXPECT_EQ(copy_bytes(datagram), read_vector(name + "_datagram"));
@@ -72,6 +75,28 @@ TEST(TestVectorTest, DatagramsMatch) {
       "fragment", Direction::kUplink, 2,
       encode_frames({FragmentFrame{
           {0x0102030405060708, 1}, kVectorTime + 10s, 0, 1, to_byte_view("hello")}}));
+}
+
+TEST(TestVectorTest, ResumedDatagramsMatch) {
+  constexpr ClientEpoch kClientEpoch{0xc0c1c2c3c4c5c6c7};
+  expect_datagram_vector("resumed_keepalive", Direction::kUplink, 0x79000001,
+                         encode_frames({KeepaliveFrame{1000, 0x0a0b0c0d}}), kClientEpoch);
+  expect_datagram_vector(
+      "resumed_floor", Direction::kDownlink, 0x0200000000000006,
+      encode_frames({SequenceFloorFrame{0x79000100}}, {0, 0, 0, 0, 0x79, 0, 0, 1}), kClientEpoch);
+
+  Bytes datagram = read_vector("resumed_keepalive_datagram");
+  EXPECT_EQ(decode_datagram_header(datagram)->client_epoch, kClientEpoch);
+  EXPECT_EQ(decode_datagram_header(datagram)->sequence_number, 0x79000001);
+  datagram.resize(kMaxResumedDatagramSize);
+  EXPECT_TRUE(decode_datagram_header(datagram));
+  for (const std::size_t size : {kMaxResumedDatagramSize + 1, kDatagramOverhead + 3}) {
+    Bytes resized = datagram;
+    resized.resize(size);
+    EXPECT_FALSE(decode_datagram_header(resized)) << size;
+  }
+  for (const std::size_t offset : {29, 37}) std::fill_n(&datagram[offset], 4, 0);
+  EXPECT_FALSE(decode_datagram_header(datagram));
 }
 
 TEST(TestVectorTest, OptionalFramesMatch) {
