@@ -36,7 +36,8 @@ std::size_t hash_message(ByteView message) {
 
 // The keepalives of a flow that no proxy accepts are worth less than its replacement.
 Priority select_handshake_priority(Flow* flow) {
-  return flow == nullptr || flow->is_retired() || flow->get_paths().get_search().is_admitted()
+  return flow == nullptr || flow->is_retired() || flow->get_resumption_deadline() != kNoDeadline ||
+                 flow->get_paths().get_search().is_admitted()
              ? Priority::kPeriodic
              : Priority::kNeeded;
 }
@@ -52,6 +53,24 @@ Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput&
       receiver_(kReceiverLimits) {}
 
 Client::~Client() = default;
+
+Result<> Client::resume_flow(const DeviceTime& now, const SavedFlow& saved) {
+  if (get_newest_flow() != nullptr || handshake_allowed_at_ == kNoDeadline) {
+    return make_error("the client has already started to connect");
+  }
+  current_flow_ = Flow::resume_flow(now, saved, options_, random_, output_, budget_);
+  if (!current_flow_) return make_error("the saved flow has expired");
+  // A RefusalFrame names no sender instance, and can be meant for another process of the flow. A
+  // registrar compares message numbers as 32-bit integers.
+  sender_.skip_message_numbers(random_.generate_u64() % (1 << 30));
+  send_due_datagrams(now.monotonic);
+  sender_.resend_overdue_messages(now.monotonic, kGatewayPeer);
+  return {};
+}
+
+std::optional<SavedFlow> Client::save_flow(const DeviceTime& now) const {
+  return current_flow_ ? current_flow_->save_flow(now) : std::nullopt;
+}
 
 Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
                                                       MessagePriority priority,
@@ -92,7 +111,10 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
   next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_, budget_,
                                       handshake_ip_version_, current_flow_.get());
   next_flow_->send_due_datagrams(now, sender_.get_pending_count() != 0);
-  if (!current_flow_ || handshake_reason_ == HandshakeReason::kSilence) promote_next_flow(now);
+  if (!current_flow_ || handshake_reason_ == HandshakeReason::kSilence ||
+      current_flow_->get_resumption_deadline() != kNoDeadline) {
+    promote_next_flow(now);
+  }
 }
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
@@ -107,7 +129,7 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   handshake_allowed_at_ = now + random_.generate_duration(delay, delay * 3 / 2);
 
   Flow* flow = get_newest_flow();
-  if (flow == nullptr || handshake_reason_ == HandshakeReason::kRenewal) return;
+  if (flow == nullptr || handshake_reason_ <= HandshakeReason::kRenewal) return;
   // Neither an outage nor congestion refuses a connection, so the next address need not wait.
   const bool is_check = handshake_reason_ == HandshakeReason::kAdmissionCheck;
   const bool tries_next_address = is_check && !retry_after && now < verdict_deadline_ &&
@@ -153,7 +175,11 @@ void Client::handle_timeout(MonotonicTime now) {
     if (*flow && (*flow)->is_expired(now)) flow->reset();
   }
   send_due_datagrams(now);
-  if (!current_flow_ && next_flow_) promote_next_flow(now);
+  // The budget pays for the search of one silent flow only.
+  const auto is_silent = [](Flow& flow) { return flow.get_paths().get_search().is_silent(); };
+  if (next_flow_ && (!current_flow_ || (is_silent(*current_flow_) && is_silent(*next_flow_)))) {
+    promote_next_flow(now);
+  }
   if (get_handshake_deadline() <= now) start_handshake(now);
 
   if (sender_.get_next_deadline() <= now) {
@@ -269,6 +295,8 @@ void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& 
   for (const Frame& frame : received.frames) {
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);
+    } else if (const auto* floor = std::get_if<SequenceFloorFrame>(&frame)) {
+      flow.handle_sequence_floor(now, proxy_id, *floor, random_);
     } else if (const auto* refusal = std::get_if<RefusalFrame>(&frame)) {
       sender_.handle_refusal(now, kGatewayPeer, refusal->message_number);
     } else if (const auto* ack = std::get_if<AckFrame>(&frame)) {
@@ -351,7 +379,7 @@ void Client::start_handshake(MonotonicTime now) {
 
 HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
   Flow* const flow = get_newest_flow();
-  if (flow == nullptr) return HandshakeReason::kInitial;
+  if (flow == nullptr || flow->get_resumption_deadline() <= now) return HandshakeReason::kInitial;
   // A renewal's priority is for flows that work. After a mass outage it would cover every phone.
   if (flow->get_silence_deadline() > now) return HandshakeReason::kRenewal;
   return flow->get_paths().get_search().is_admitted() ? HandshakeReason::kSilence
@@ -426,7 +454,8 @@ MonotonicTime Client::get_handshake_deadline() const {
   Flow* const flow = get_newest_flow();
   const MonotonicTime due_at =
       flow == nullptr ? MonotonicTime{}
-                      : std::min(flow->get_renewal_deadline(), flow->get_silence_deadline());
+                      : std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
+                                  flow->get_resumption_deadline()});
   return budget_.get_spending_time(std::max(handshake_allowed_at_, due_at),
                                    select_handshake_priority(flow));
 }

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "client/client_types.h"
 #include "client/packet_budget.h"
+#include "client/saved_flow.h"
 #include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
@@ -26,6 +27,12 @@ class Client final : private SenderLink {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   ~Client() override;
+
+  // Continues the flow of an earlier process, in place of the first handshake. Fails if the flow
+  // has expired, or if the Client already has a flow or a running handshake.
+  Result<> resume_flow(const DeviceTime& now, const SavedFlow& saved);
+  // Returns nothing if no other process could resume the current flow.
+  [[nodiscard]] std::optional<SavedFlow> save_flow(const DeviceTime& now) const;
 
   // Returns the number that complete_send() will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message,

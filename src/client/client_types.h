@@ -7,6 +7,7 @@
 #include "base/socket_address.h"
 #include "client/nat64.h"
 #include "messaging/message_types.h"
+#include "protocol/datagram.h"
 #include "protocol/handshake_messages.h"
 #include "protocol/transport.h"
 
@@ -40,7 +41,7 @@ struct ClientOptions {
 };
 
 enum class HandshakeReason : std::uint8_t {
-  kInitial,  // The client has no flow: it just started, or slept past its flow's lifetime.
+  kInitial,  // The client has no flow, or no proxy has answered the one that it resumed.
   kRenewal,  // The flow has passed half of its lifetime.
   kSilence,  // No route has answered for ClientOptions::silence_timeout.
   // Precedes kSilence. It ends at the verdict, and if that admits the phone, the result is
@@ -109,6 +110,7 @@ struct ClientStatus {
   Connectivity connectivity = Connectivity::kConnecting;
   Transport transport = Transport::kUdp;
   FlowId flow_id;                 // Zero without a flow.
+  ClientEpoch client_epoch{};     // Zero unless this process has resumed the flow.
   SocketAddress serving_address;  // The proxy through which the next message goes first.
   std::size_t answering_route_count = 0;
   bool is_probing = false;  // A keepalive is unanswered, so the route count may still change.

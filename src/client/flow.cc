@@ -8,9 +8,6 @@
 namespace sigedge::client {
 namespace {
 
-// AES-GCM's confidentiality limit for one key (RFC 9001 section 6.6).
-constexpr std::uint64_t kRenewalSequenceNumber = 1 << 23;
-
 std::uint32_t make_timestamp(MonotonicTime now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
 }
@@ -19,7 +16,8 @@ std::uint32_t make_timestamp(MonotonicTime now) {
 
 Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
            const ClientOptions& options, RandomSource& random, ClientOutput& output,
-           PacketBudget& budget, IpVersion ip_version, const Flow* previous)
+           PacketBudget& budget, IpVersion ip_version, const Flow* previous,
+           ClientEpoch client_epoch)
     : options_(options),
       output_(output),
       budget_(budget),
@@ -27,6 +25,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       secret_(secret),
       renewal_key_(grant.renewal_key),
       expires_at_(grant.expires_at),
+      sealer_(Direction::kUplink, 1, client_epoch),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
       // Random, so that all phones do not contact the same address at once.
       discovery_address_index_(random.generate_u64()),
@@ -49,10 +48,15 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
                                                           ByteView datagram, ArrivalPath path,
                                                           PlaintextBuffer& buffer) {
   Route* route = routes_.find_route(header.epoch);
-  const std::optional<ByteView> plaintext = open_datagram(
-      route != nullptr ? route->downlink_key
-                       : derive_traffic_key(secret_, Direction::kDownlink, id_, header.epoch),
+  std::optional<ByteView> plaintext = open_datagram(
+      route != nullptr ? route->downlink_key : derive_key(Direction::kDownlink, header.epoch),
       datagram, buffer);
+  // A proxy that has restarted knows no client epoch when it prompts.
+  const bool is_for_other_client = !plaintext && sealer_.get_client_epoch() != ClientEpoch{};
+  if (is_for_other_client) {
+    plaintext = open_datagram(derive_traffic_key(secret_, Direction::kDownlink, id_, header.epoch),
+                              datagram, buffer);
+  }
   if (!plaintext) return DropReason::kAuthentication;
 
   ByteReader reader(*plaintext);
@@ -60,8 +64,12 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   ReceivedFrames received{.frames = read_frames(reader)};
   if (!reader.is_valid()) return DropReason::kMalformed;
 
+  // With echo 0, neither a resync nor any other frame is accepted (I6).
+  if (is_for_other_client && echo != 0) return DropReason::kReplay;
+
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
     if (!apply_resync(now, received.frames, header.epoch, echo, path)) return DropReason::kReplay;
+    resumption_deadline_ = kNoDeadline;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
     return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
   }
@@ -76,6 +84,7 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   }
   if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;
 
+  resumption_deadline_ = kNoDeadline;
   received.proxy_id = route->entry.proxy_id;
   // The proxy has since received a later datagram, and challenged that too if necessary. So this
   // one neither starts a validation nor completes one.
@@ -87,6 +96,7 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   }
   route->latest_echo = std::max(route->latest_echo, echo);
   const bool was_connected = is_connected();
+  const bool was_time_confirmed = is_time_confirmed_;
   const bool was_silent = paths_.get_search().is_silent();
   const bool is_new_stream = path.transport == Transport::kTcp && !route->path.has_replied();
   const bool was_unavailable = route->path.is_unavailable;
@@ -94,7 +104,8 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   handle_frames(now, *route, get_carrier(*route, path), received.frames);
   received.has_changed_paths =
       (!was_connected && is_connected()) || (was_silent && !paths_.get_search().is_silent()) ||
-      is_new_stream || paths_.get_carrier() != previous_carrier ||
+      was_time_confirmed != is_time_confirmed_ || is_new_stream ||
+      paths_.get_carrier() != previous_carrier ||
       (!was_unavailable && find_frame<UnavailableFrame>(received.frames) != nullptr);
   return received;
 }
@@ -154,7 +165,7 @@ MonotonicTime Flow::get_next_deadline() const {
 bool Flow::is_expired(MonotonicTime now) const { return get_cluster_time(now) >= expires_at_; }
 
 MonotonicTime Flow::get_renewal_deadline() const {
-  if (sealer_.get_next_sequence_number() >= kRenewalSequenceNumber) return {};
+  if (sealer_.get_next_sequence_number() >= renewal_sequence_number_) return {};
   return to_monotonic_time(renew_at_);
 }
 
@@ -163,6 +174,7 @@ Preamble Flow::make_preamble(MonotonicTime now) const {
 }
 
 PeerRoutes Flow::get_routes(MonotonicTime now) const {
+  if (!is_time_confirmed_) return {};
   PeerRoutes routes = paths_.get_message_routes();
   routes.cluster_time = get_cluster_time(now);
   return routes;
@@ -172,6 +184,7 @@ ClientStatus Flow::get_status() const {
   const Carrier carrier = paths_.get_carrier();
   ClientStatus status{.transport = carrier.transport,
                       .flow_id = id_,
+                      .client_epoch = sealer_.get_client_epoch(),
                       .answering_route_count = paths_.count_answering_paths(),
                       .is_probing = std::ranges::any_of(routes_, &Path::is_probing, &Route::path)};
   if (paths_.has_connected()) {
@@ -264,6 +277,7 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
+    if (!has_traffic_classes_ && sealer_.get_client_epoch() != ClientEpoch{}) request_renewal();
     paths_.record_plan(plan, offer);
   }
   if (const auto* alternate = find_frame<AlternateRoutesFrame>(frames)) {
@@ -283,8 +297,8 @@ void Flow::apply_route_list(const RouteList& routes) {
 
 void Flow::open_epoch(Route& route, const Epoch& epoch) {
   route.entry.epoch = epoch;
-  route.uplink_key = derive_traffic_key(secret_, Direction::kUplink, id_, epoch);
-  route.downlink_key = derive_traffic_key(secret_, Direction::kDownlink, id_, epoch);
+  route.uplink_key = derive_key(Direction::kUplink, epoch);
+  route.downlink_key = derive_key(Direction::kDownlink, epoch);
   route.window = {};
   route.min_echo = sealer_.get_next_sequence_number();
 }
@@ -330,6 +344,10 @@ void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& fra
       sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch, plaintext.get_written(),
                             buffer,
                             has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary));
+}
+
+AeadKey Flow::derive_key(Direction direction, const Epoch& epoch) const {
+  return derive_traffic_key(secret_, direction, id_, epoch, sealer_.get_client_epoch());
 }
 
 // DNS64 synthesizes the configured addresses, but not those of a route list.

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "base/result.h"
 #include "client/path_model.h"
+#include "client/saved_flow.h"
 #include "protocol/datagram.h"
 #include "protocol/drop_reason.h"
 
@@ -24,7 +27,13 @@ class Flow final : private PathOutput {
   Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
        const ClientOptions& options, RandomSource& random, ClientOutput& output,
        PacketBudget& budget, IpVersion ip_version = IpVersion::kIpv4,
-       const Flow* previous = nullptr);
+       const Flow* previous = nullptr, ClientEpoch client_epoch = {});
+  // Returns null if the flow has expired.
+  static std::unique_ptr<Flow> resume_flow(const DeviceTime& now, const SavedFlow& saved,
+                                           const ClientOptions& options, RandomSource& random,
+                                           ClientOutput& output, PacketBudget& budget);
+  // Returns nothing unless every proxy is known to be able to resume the flow.
+  [[nodiscard]] std::optional<SavedFlow> save_flow(const DeviceTime& now) const;
 
   // The returned frames refer to `buffer`.
   Result<ReceivedFrames, DropReason> receive_datagram(MonotonicTime now,
@@ -39,6 +48,8 @@ class Flow final : private PathOutput {
   // The proxy at `address` has sent a verdict to a silent flow, so it is running.
   void record_verdict(const SocketAddress& address, bool is_admission);
   void record_stream_loss(const SocketAddress& address);
+  void handle_sequence_floor(MonotonicTime now, ProxyId proxy_id, const SequenceFloorFrame& floor,
+                             RandomSource& random);
   void request_renewal() { renew_at_ = {}; }
   // With Priority::kNone, it ignores the budget. Routes without a CLOSE reach their idle timeout.
   void close_routes(MonotonicTime now, Priority priority);
@@ -56,6 +67,8 @@ class Flow final : private PathOutput {
   [[nodiscard]] MonotonicTime get_silence_deadline() const {
     return paths_.get_search().get_silence_deadline(options_.silence_timeout);
   }
+  // Returns when to replace a resumed flow that no proxy has answered, or else kNoDeadline.
+  [[nodiscard]] MonotonicTime get_resumption_deadline() const { return resumption_deadline_; }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
@@ -64,6 +77,9 @@ class Flow final : private PathOutput {
   [[nodiscard]] SocketAddress get_address(const Route& route, IpVersion ip_version) const;
 
  private:
+  // AES-GCM's confidentiality limit (RFC 9001 section 6.6).
+  static constexpr std::uint32_t kMaxDatagramCountPerKey = 1 << 23;
+
   void send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) override;
   void send_discovery(MonotonicTime now, Carrier carrier) override;
   void send_mtu_probe(const Route& route) override;
@@ -78,9 +94,13 @@ class Flow final : private PathOutput {
                     std::uint64_t trigger, ArrivalPath path);
   void send_frames(const Route& route, Carrier carrier, const FrameList& frames,
                    TrafficClass traffic_class = {});
+  [[nodiscard]] AeadKey derive_key(Direction direction, const Epoch& epoch) const;
   void infer_nat64_prefix();
   [[nodiscard]] Carrier get_carrier(const Route& route, ArrivalPath path) const;
   [[nodiscard]] bool is_route_address(const SocketAddress& address) const;
+
+  // flow_resumption.cc.
+  void skip_sequence_numbers(std::uint64_t count);
 
   // flow_clock.cc: cluster time.
   void sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt);
@@ -96,12 +116,18 @@ class Flow final : private PathOutput {
   RenewalKey renewal_key_;
   ClusterTime renew_at_;
   ClusterTime expires_at_;
-  DatagramSealer sealer_{Direction::kUplink, 1};
+  DatagramSealer sealer_;
+  std::uint32_t renewal_sequence_number_ = kMaxDatagramCountPerKey;
+  MonotonicTime resumption_deadline_ = kNoDeadline;
+  // Until then, a second process that takes the flow is running beside this one.
+  MonotonicTime concurrent_use_deadline_ = MonotonicTime::min();
 
   Duration cluster_time_offset_;
   MonotonicTime behind_since_ = kNoDeadline;        // Of the first rejected sample.
   Duration max_rejected_offset_ = Duration::min();  // Since the latest accepted sample.
   bool has_resynced_ = false;                       // Since the latest accepted sample.
+
+  bool is_time_confirmed_ = true;  // If not, messages wait for a sample.
 
   bool is_retired_ = false;
   std::optional<Nat64Prefix> inferred_nat64_prefix_;

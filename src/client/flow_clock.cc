@@ -1,6 +1,7 @@
 // The part of Flow that follows the cluster's clock.
 
 #include <algorithm>
+#include <utility>
 
 #include "client/flow.h"
 
@@ -23,8 +24,10 @@ MonotonicTime Flow::to_monotonic_time(ClusterTime time) const {
 }
 
 void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt) {
+  Duration offset = cluster_time.time_since_epoch() + std::min(rtt, kMaxClockSampleRtt) / 2 -
+                    now.time_since_epoch();
+  if (!std::exchange(is_time_confirmed_, true)) cluster_time_offset_ = offset;
   if (rtt > kMaxClockSampleRtt) return;
-  Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
   route.is_clock_behind = offset < cluster_time_offset_ - kMaxClockSampleRtt;
   if (route.is_clock_behind) {
     behind_since_ = std::min(behind_since_, now);

@@ -26,6 +26,9 @@ class PathModel {
   // Continues with what `previous` has learned about the phone's network.
   void inherit_state(const PathModel& previous);
 
+  // Call it before the first datagram.
+  void set_initial_carrier(Carrier carrier) { carrier_ = carrier; }
+
   // `frames` are those of an accepted datagram from `route`. Returns whether to follow its plan.
   bool record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   // Call it after the route list beside `plan`. Without a plan, the count stays the same. `offer`
@@ -52,6 +55,9 @@ class PathModel {
                                  carrier_.transport);
   }
   [[nodiscard]] const AdaptiveInterval& get_interval() const { return interval_; }
+  [[nodiscard]] KeepalivePolicy get_policy() const {
+    return {interval_.get_max_interval(), required_count_ > 1};
+  }
   [[nodiscard]] Carrier get_carrier() const { return carrier_; }
   [[nodiscard]] std::size_t count_answering_paths() const;
   [[nodiscard]] bool has_connected() const { return has_connected_; }

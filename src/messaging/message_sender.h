@@ -106,6 +106,7 @@ class MessageSender {
 
   // Returns a number that no message will have.
   std::uint64_t reserve_message_number() { return ++last_number_; }
+  void skip_message_numbers(std::uint64_t count) { last_number_ += count; }
 
   // Returns a round-trip sample if `ack` completes a message and answers its first transmission.
   std::optional<Duration> handle_ack(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id,

@@ -8,6 +8,8 @@ void FaultInjector::inject_access_fault() {
   run_random_action({{"fault: impaired link", &FaultInjector::impair_link},
                      {"fault: impaired link", &FaultInjector::impair_link},
                      {"fault: outage of a phone", &FaultInjector::interrupt_link},
+                     {"fault: phone restart", &FaultInjector::restart_phone},
+                     {"fault: cloned phone", &FaultInjector::clone_phone},
                      {"fault: rebinding", &FaultInjector::rebind_phone},
                      {"fault: blocked UDP", &FaultInjector::block_udp}});
 }
@@ -35,6 +37,26 @@ void FaultInjector::rebind_phone() {
   phone.deliver_input([&phone] { phone.get_process<PhoneProcess>().handle_network_change(); });
 }
 
+// A process saves its flow when it stops in order, and sometimes before a crash.
+void FaultInjector::restart_phone() {
+  Host& phone = world_.choose_host(Role::kPhone);
+  if (phone.is_running() && !phone.is_paused()) {
+    auto& process = phone.get_process<PhoneProcess>();
+    if (random_.generate_bool(80)) process.save_flow();
+    world_.budget_checker.record_restart(phone);  // The last CLOSE needs no budget.
+    if (random_.generate_bool(50)) process.close_flow();
+  }
+  world_.budget_checker.record_restart(phone);
+  if (random_.generate_bool(50)) world_.access_network.get_link(phone).nat.change_address();
+  crash_host(phone, 0s);
+}
+
+void FaultInjector::clone_phone() {
+  Host& phone = world_.choose_host(Role::kPhone);
+  if (!phone.is_running() || phone.is_paused()) return;
+  phone.get_process<PhoneProcess>().start_clone(generate_fault_duration());
+}
+
 // Service must recover even if UDP stays blocked.
 void FaultInjector::block_udp() {
   const Host& phone = world_.choose_host(Role::kPhone);
@@ -53,7 +75,8 @@ void FaultInjector::impair_link() {
         .end = world_.scheduler.get_time() + duration,
         .loss_percent = random_.choose_value<std::size_t>({0, 0, 30, 70, 100}),
         .added_delay = random_.choose_value<Duration>({0s, 0s, 400ms, 3s}),
-        .max_datagram_size = random_.generate_bool(20) ? kSmallDatagramSize : kMaxDatagramSize};
+        .max_datagram_size =
+            random_.generate_bool(20) ? kSmallDatagramSize : kMaxResumedDatagramSize};
     world_.scheduler.write_trace(
         "{} of {} is impaired: duration_ms={} loss={}% added_delay_ms={} max_datagram_size={}",
         direction == Direction::kUplink ? "uplink" : "downlink", phone.name, duration / 1ms,

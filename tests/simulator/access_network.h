@@ -15,7 +15,7 @@ struct LinkImpairment {
   Duration end{};
   std::size_t loss_percent = 0;
   Duration added_delay{};
-  std::size_t max_datagram_size = kMaxDatagramSize;
+  std::size_t max_datagram_size = kMaxResumedDatagramSize;
 };
 
 // One phone's attachment to the network.

@@ -6,6 +6,8 @@ namespace sigedge::simulator {
 namespace {
 
 constexpr std::size_t kUnpromptedDatagramsPerChange = 5;
+// After a flow has validated its address, the proxy challenges a newer one each second for 4 s.
+constexpr int kRepeatedLivenessChallengeCount = 3;
 // The datagram that announces a change may be withheld for 15 s.
 constexpr Duration kMaxAllowanceAge = 15s + checker::kAllowanceLifetime;
 
@@ -47,6 +49,9 @@ void BudgetChecker::record_downlink(const Host& proxy, const Datagram& datagram)
   if (const auto* challenge = find_frame<PathChallengeFrame>(frames)) {
     compare_value(route.open_token, challenge->token, Change::kNewChallenge);
   } else if (find_frame<KeepaliveReplyFrame>(frames) != nullptr) {
+    if (route.open_token) {
+      liveness_challenge_counts_[{&proxy, datagram.phone}] += kRepeatedLivenessChallengeCount;
+    }
     route.open_token.reset();
   }
 }
@@ -127,6 +132,11 @@ void BudgetChecker::check_fleet_rate(Duration baseline_start, Duration failure_t
 void BudgetChecker::check_unprompted(const Host& proxy, const Datagram& datagram) {
   // It answers a fragment that has waited in a queue.
   if (find_frame<RefusalFrame>(datagram.frames) != nullptr) return;
+  if (find_frame<PathChallengeFrame>(datagram.frames) != nullptr &&
+      liveness_challenge_counts_[{&proxy, datagram.phone}] > 0) {
+    --liveness_challenge_counts_[{&proxy, datagram.phone}];
+    return;
+  }
   world_.count_event("unprompted datagram");
   const std::size_t change_count = proxy.get_change_count() - initial_change_counts_[&proxy];
   const std::size_t count = ++routes_[{&proxy, datagram.header.flow_id}].unprompted_count;

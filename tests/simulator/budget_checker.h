@@ -17,6 +17,7 @@ class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
+    kPacketOfClone = 1,
     kNewChallenge = checker::kPacketsPerChallenge,
     kNewTcpConnection = checker::kPacketsPerTcpConnection,
     kNewEpoch = checker::kPacketsPerEpoch,
@@ -30,6 +31,8 @@ class BudgetChecker {
   // Call before the first phone starts.
   void ignore_past_changes();
   void record_change(const Host& phone, Change change);
+  // The bound is that of one process.
+  void record_restart(const Host& phone) { phones_[phone.index].control_packets.clear(); }
   void record_new_address(const Host& phone) { ++phones_[phone.index].address_change_count; }
   // Call for every datagram that a proxy sends.
   void record_downlink(const Host& proxy, const Datagram& datagram);
@@ -75,6 +78,8 @@ class BudgetChecker {
   World& world_;
   std::map<std::size_t, PhoneHistory> phones_;  // By index.
   absl::flat_hash_map<std::pair<const Host*, FlowId>, RouteHistory> routes_;
+  // By proxy and phone: how often the proxy may still challenge the phone's other flow.
+  absl::flat_hash_map<std::pair<const Host*, const Host*>, int> liveness_challenge_counts_;
   absl::flat_hash_map<const Host*, std::size_t> initial_change_counts_;  // By proxy.
   std::size_t uplink_count_ = 0;
 };

@@ -17,27 +17,29 @@ void DatagramChecker::record_flow(const FlowId& flow_id, const SecretKey& secret
 }
 
 std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
-  const std::optional<DatagramHeader> header = decode_datagram_header(bytes);
+  std::optional<DatagramHeader> header = decode_datagram_header(bytes);
   if (!header || !flows_.contains(header->flow_id)) {
     throw Violation("protocol", "datagram {} belongs to no granted flow", encode_hex(bytes));
   }
-  const auto& [direction, flow_id, epoch, sequence_number, traffic_class] = *header;
-  FlowHistory& flow = flows_.at(flow_id);
-  if (!flow.used_nonces.emplace(direction, epoch, sequence_number).second) {
+  FlowHistory& flow = flows_.at(header->flow_id);
+  const Direction direction = header->direction;
+  if (!flow.used_nonces
+           .emplace(direction, header->epoch, header->client_epoch, header->sequence_number)
+           .second) {
     throw Violation("P3", "sequence number {:#x} was sealed twice for flow {} under epoch {}",
-                    sequence_number, to_string(flow_id), to_string(epoch));
+                    header->sequence_number, to_string(header->flow_id), to_string(header->epoch));
+  }
+  if (std::ranges::count(flow.client_epochs, header->client_epoch) == 0) {
+    flow.client_epochs.push_back(header->client_epoch);
   }
 
-  const auto [key, is_new_key] = flow.keys.try_emplace(std::pair(direction, epoch));
-  if (is_new_key) {
-    key->second = derive_traffic_key(flow.secret, direction, flow_id, epoch);
-    if (!derived_keys_.insert(copy_bytes(key->second.get_bytes())).second) {
-      throw Violation("P3", "flow {} shares a key between directions or epochs",
-                      to_string(flow_id));
-    }
-  }
   PlaintextBuffer buffer;
-  const std::optional<ByteView> plaintext = open_datagram(key->second, bytes, buffer);
+  std::optional<ByteView> plaintext;
+  for (const ClientEpoch client_epoch : flow.client_epochs) {
+    if (direction == Direction::kDownlink) header->client_epoch = client_epoch;
+    plaintext = open_datagram(get_key(*header), bytes, buffer);
+    if (plaintext) break;
+  }
   auto datagram =
       std::make_shared<Datagram>(Datagram{.bytes = copy_bytes(bytes),
                                           .is_authentic = true,
@@ -131,19 +133,38 @@ void DatagramChecker::check_phone_acceptance(const Packet& packet) {
                     describe_packet(packet));
   }
   if (find_frame<ResyncFrame>(datagram.frames) != nullptr) world_.count_event("resync");
+  if (datagram.header.client_epoch != ClientEpoch{} &&
+      std::ranges::any_of(datagram.frames, is_relayed_frame)) {
+    world_.count_event("message frame for a resumed flow");
+  }
   if (packet.path.transport == Transport::kTcp) world_.count_event("downlink datagram over TCP");
+}
+
+const AeadKey& DatagramChecker::get_key(const DatagramHeader& header) {
+  FlowHistory& flow = flows_.at(header.flow_id);
+  const auto [key, is_new_key] =
+      flow.keys.try_emplace({header.direction, header.epoch, header.client_epoch});
+  if (!is_new_key) return key->second;
+  key->second = derive_traffic_key(flow.secret, header.direction, header.flow_id, header.epoch,
+                                   header.client_epoch);
+  if (!derived_keys_.insert(copy_bytes(key->second.get_bytes())).second) {
+    throw Violation("P3", "flow {} shares a key between directions or epochs",
+                    to_string(header.flow_id));
+  }
+  return key->second;
 }
 
 DatagramChecker::PathHistory& DatagramChecker::get_path_history(const Packet& packet) {
   return flows_.at(packet.datagram->header.flow_id)
-      .paths[{packet.proxy->get_process_id(), packet.path.address, packet.path.transport}];
+      .paths[{packet.proxy->get_process_id(), packet.path.address, packet.path.transport,
+              packet.datagram->header.client_epoch}];
 }
 
 // A prompt may go to an address that an earlier process of the same proxy has validated.
 void DatagramChecker::check_prompt(const Packet& packet, PathHistory& path) {
   const auto& paths = flows_.at(packet.datagram->header.flow_id).paths;
   const bool was_validated = std::ranges::any_of(paths, [&](const auto& entry) {
-    const auto& [process, address, transport] = entry.first;
+    const auto& [process, address, transport, client_epoch] = entry.first;
     return process.first == packet.proxy && address == packet.path.address &&
            entry.second.is_validated;
   });

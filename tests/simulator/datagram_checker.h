@@ -9,8 +9,8 @@ namespace sigedge::simulator {
 
 struct World;
 
-// Checks P3, P4, I1 and I7 on the datagrams and trunk messages that enter and leave processes. It
-// knows every flow secret, and no internal state of a proxy. Each method may throw a Violation.
+// Checks P3, P4, I1, I7 and I14 on the datagrams and trunk messages that enter and leave processes.
+// It knows every flow secret, and no internal state of a proxy. Each method may throw a Violation.
 class DatagramChecker {
  public:
   explicit DatagramChecker(World& world) : world_(world) {}
@@ -28,7 +28,7 @@ class DatagramChecker {
  private:
   using FrameKey = std::pair<std::string, Bytes>;  // The identity and the encoded frame.
 
-  // The traffic of one flow between one proxy process and one address.
+  // The traffic of one client epoch between one proxy process and one address.
   struct PathHistory {
     MonotonicTime next_prompt_at;
     std::size_t received_bytes = 0;
@@ -41,13 +41,16 @@ class DatagramChecker {
   struct FlowHistory {
     SecretKey secret;
     const Host* phone = nullptr;
-    absl::flat_hash_map<std::pair<Direction, Epoch>, AeadKey> keys;
-    absl::flat_hash_set<std::tuple<Direction, Epoch, std::uint64_t>> used_nonces;
-    absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport>, PathHistory> paths;
+    std::vector<ClientEpoch> client_epochs{ClientEpoch{}};
+    absl::flat_hash_map<std::tuple<Direction, Epoch, ClientEpoch>, AeadKey> keys;
+    absl::flat_hash_set<std::tuple<Direction, Epoch, ClientEpoch, std::uint64_t>> used_nonces;
+    absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport, ClientEpoch>, PathHistory>
+        paths;
     // By timestamp: the distinct keepalives that reached any proxy, minus the replies.
     absl::flat_hash_map<std::uint32_t, int> unanswered_keepalive_counts;
   };
 
+  const AeadKey& get_key(const DatagramHeader& header);
   PathHistory& get_path_history(const Packet& packet);
   void check_prompt(const Packet& packet, PathHistory& path);
   static void check_unvalidated_output(const Packet& packet, PathHistory& path);

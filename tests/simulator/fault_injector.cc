@@ -175,12 +175,6 @@ void FaultInjector::stall_watch() {
   world_.control_plane.stall_watch(host, generate_fault_duration());
 }
 
-void FaultInjector::restart_phone() {
-  Host& phone = world_.choose_host(Role::kPhone);
-  if (phone.is_running() && !phone.is_paused()) phone.get_process<PhoneProcess>().close_flow();
-  crash_host(phone, 0s);
-}
-
 // Under a delivery bound, the first node of the core never fails.
 void FaultInjector::fail_core_node() {
   Host& node = world_.choose_host(Role::kCore);

@@ -69,7 +69,6 @@ class FaultInjector {
   void fill_disk();
   void step_wall_clock();
   void stall_watch();
-  void restart_phone();
   void fail_core_node();
   void fail_whole_zone();
   void overload_gateway();
@@ -95,6 +94,8 @@ class FaultInjector {
 
   // access_faults.cc
   void rebind_phone();
+  void restart_phone();
+  void clone_phone();
   void block_udp();
   void impair_link();
   void interrupt_link();

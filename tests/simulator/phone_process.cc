@@ -16,16 +16,51 @@ client::ClientOptions make_client_options(World& world) {
 
 }  // namespace
 
-PhoneProcess::PhoneProcess(World& world, Host& host)
+PhoneProcess::PhoneProcess(World& world, Host& host, bool is_clone)
     : world_(world),
       host_(host),
+      is_clone_(is_clone),
       options_(make_client_options(world)),
       client_(options_, world.random, *this),
       timer_(host, [this] { handle_timeout(); }) {
+  options_.has_tcp_fallback = !is_clone;
+  if (!world.saved_flows[host.index].empty() && (is_clone || world.random.generate_bool(80))) {
+    resume_flow();
+  }
   finish_client_call();
 }
 
+void PhoneProcess::save_flow() {
+  const auto saved = client_.save_flow({host_.read_clock(), world_.get_true_time()});
+  if (saved) world_.saved_flows[host_.index].push_back(*saved);
+}
+
+void PhoneProcess::start_clone(Duration duration) {
+  save_flow();
+  PhoneProcess* clone =
+      clones_.emplace_back(std::make_unique<PhoneProcess>(world_, host_, /*is_clone=*/true)).get();
+  host_.post_task(duration, [clone] { clone->has_stopped_ = true; });
+}
+
+// The state can be that of a backup, and the wall clock can have stepped.
+void PhoneProcess::resume_flow() {
+  SeededRandom& random = world_.random;
+  std::vector<client::SavedFlow>& saved_flows = world_.saved_flows[host_.index];
+  const client::SavedFlow& saved =
+      random.generate_bool(70) ? saved_flows.back() : random.choose_element(saved_flows);
+  const auto clock_error = random.choose_value<Duration>({0s, 0s, 0s, -1h, -5s, 5s, 1min});
+  world_.scheduler.write_trace("{} resumes a flow: is_clone={} clock_error_s={}", host_.name,
+                               is_clone_, clock_error / 1s);
+  if (!is_clone_) world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewFlow);
+  if (client_.resume_flow({host_.read_clock(), world_.get_true_time() + clock_error}, saved)) {
+    world_.count_event("resumed flow");
+  }
+}
+
 std::size_t PhoneProcess::send_message(std::size_t size) {
+  if (!clones_.empty() && !clones_.back()->has_stopped_ && world_.random.generate_bool(50)) {
+    return clones_.back()->send_message(size);
+  }
   const std::size_t index = world_.message_checker.record_request(host_, host_, size);
   queued_messages_.push_back({make_request(host_, {.index = index, .body_size = size}), index,
                               MessagePriority::kNewRequest});
@@ -36,6 +71,20 @@ std::size_t PhoneProcess::send_message(std::size_t size) {
 void PhoneProcess::receive_packet(const Packet& packet) {
   world_.trace_packet("received", packet);
   world_.budget_checker.record_arrival(*packet.proxy, *packet.datagram);
+  process_packet(packet);
+  for (const auto& clone : clones_) {
+    if (!clone->has_stopped_) clone->process_packet(packet);
+  }
+}
+
+void PhoneProcess::process_packet(const Packet& packet) {
+  const DatagramHeader& header = packet.datagram->header;
+  const auto* floor = find_frame<SequenceFloorFrame>(packet.datagram->frames);
+  if (floor != nullptr && !is_clone_ &&
+      floor->highest_number > highest_sent_numbers_[header.flow_id]) {
+    world_.count_event("sequence floor of another process");
+    world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewNetwork);
+  }
   const std::optional<DropReason> drop_reason =
       client_.handle_datagram(host_.read_clock(), packet.datagram->bytes, {packet.path.transport});
   if (drop_reason) {
@@ -70,6 +119,10 @@ bool PhoneProcess::is_ready() const {
 void PhoneProcess::send_datagram(const SocketAddress& destination, Transport transport,
                                  ByteView datagram) {
   const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);
+  highest_sent_numbers_[decrypted->header.flow_id] = decrypted->header.sequence_number;
+  if (is_clone_ && std::ranges::none_of(decrypted->frames, is_relayed_frame)) {
+    world_.budget_checker.record_change(host_, BudgetChecker::Change::kPacketOfClone);
+  }
   world_.access_network.send_uplink(host_, destination, transport, decrypted);
 
   const auto* fragment = find_frame<FragmentFrame>(decrypted->frames);
@@ -80,6 +133,7 @@ void PhoneProcess::send_datagram(const SocketAddress& destination, Transport tra
 }
 
 void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
+  if (is_clone_) return;
   Host& proxy = world_.get_proxy_at(request.proxy_address);
   world_.budget_checker.check_control_packet(host_);
   const bool is_renewal = request.reason == client::HandshakeReason::kRenewal;
@@ -139,6 +193,7 @@ void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outco
 }
 
 void PhoneProcess::handle_timeout() {
+  if (has_stopped_) return;
   // What a phone resends sooner is not a retransmission after a timeout.
   const Duration min_timeout =
       std::min<Duration>(2 * world_.access_network.get_link(host_).one_way_delay + 75ms, 250ms);
@@ -154,11 +209,11 @@ void PhoneProcess::finish_client_call() {
   for (; !queued_messages_.empty(); queued_messages_.pop_front()) {
     QueuedMessage& message = queued_messages_.front();
     // The Client transmits a message before it returns its number.
-    ++last_message_number_;
-    if (message.index) pending_messages_[last_message_number_] = {*message.index};
+    const std::uint64_t expected_number = client_.reserve_message_number() + 1;
+    if (message.index) pending_messages_[expected_number] = {*message.index};
     const auto number =
         client_.send_message(host_.read_clock(), std::move(message.content), message.priority);
-    SIGEDGE_CHECK(*number == last_message_number_);
+    SIGEDGE_CHECK(*number == expected_number);
   }
   timer_.set_deadline(client_.get_next_deadline());
 }

@@ -11,7 +11,8 @@ namespace sigedge::simulator {
 // with 200. A handshake is a delayed call of the proxy's FlowIssuer, without TLS.
 class PhoneProcess final : public Process, private client::ClientOutput {
  public:
-  PhoneProcess(World& world, Host& host);
+  // Usually resumes a flow that an earlier process has saved.
+  PhoneProcess(World& world, Host& host, bool is_clone = false);
 
   // Returns the message's index in the MessageChecker.
   std::size_t send_message(std::size_t size);
@@ -19,6 +20,10 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   void handle_network_change();
   // Corresponds to client::Session::handle_stream_close().
   void handle_stream_loss(const SocketAddress& address);
+  void save_flow();
+  // For `duration`, a second client resumes a saved flow at the same address, and sends half of the
+  // messages. It neither handshakes nor accepts a message.
+  void start_clone(Duration duration);
   // Requires that the process is killed next.
   void close_flow() { client_.close_flow(); }
   [[nodiscard]] client::ClientStatus get_status() const { return client_.get_status(); }
@@ -41,9 +46,12 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
   void start_handshake(const client::HandshakeRequest& request) override;
+  bool can_accept_message(ByteView /*message*/) override { return !is_clone_; }
   void deliver_message(ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  void resume_flow();
+  void process_packet(const Packet& packet);
   void finish_admission_check(std::uint64_t handshake_number, Host& proxy);
   void finish_handshake(std::uint64_t handshake_number, const HandshakeResult& result);
   void handle_timeout();
@@ -52,13 +60,16 @@ class PhoneProcess final : public Process, private client::ClientOutput {
 
   World& world_;
   Host& host_;
+  bool is_clone_;
+  bool has_stopped_ = false;  // Only a clone stops before its host's process.
+  std::vector<std::unique_ptr<PhoneProcess>> clones_;
+  std::map<FlowId, std::uint64_t> highest_sent_numbers_;
   client::ClientOptions options_;
   client::Client client_;
   sip::RequestFilter filter_;
   DeadlineTimer timer_;
   std::uint64_t handshake_number_ = 0;  // Of the running or the next handshake.
   bool has_received_grant_ = false;
-  std::uint64_t last_message_number_ = 0;
   std::deque<QueuedMessage> queued_messages_;
   std::map<std::uint64_t, PendingMessage> pending_messages_;  // By message number.
 };

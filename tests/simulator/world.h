@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/saved_flow.h"
 #include "simulator/access_network.h"
 #include "simulator/budget_checker.h"
 #include "simulator/clock_checker.h"
@@ -78,7 +79,8 @@ struct World {
   RevocationPlane revocation_plane{*this};
   AccessNetwork access_network{*this};
   std::deque<Stream> streams;
-  std::deque<StoreHardware> store_hardware;  // By host index.
+  std::deque<StoreHardware> store_hardware;                           // By host index.
+  std::map<std::size_t, std::vector<client::SavedFlow>> saved_flows;  // By phone index.
   std::array<std::deque<Host>, kRoles.size()> hosts;
 };
 
