@@ -252,6 +252,15 @@ TimeLabel StoreClock::get_label() const {
 }
 
 Error StoreClock::describe_wait() const {
+  for (const auto& [name, sample] : samples_) {
+    if (!sample.is_store || !sample.origin || !sample.generation ||
+        sample.generation->number >= generation_number_)
+      continue;
+    return make_error(
+        "waiting for cluster time: {} rejects generation {}; if that lasts, delete "
+        "data_directory/time-bound and restart this store",
+        name, generation_number_);
+  }
   const Result<WallClockChoice> choice = choose_new_time();
   if (!choice) return make_error("waiting for cluster time: {}", choice.error().message);
   if (choice->spread <= kClockTolerance) return Error{"waiting for another store's time"};

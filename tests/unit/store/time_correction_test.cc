@@ -1,4 +1,5 @@
 // A correction of cluster time takes effect, is never undone, and cannot be claimed by one node.
+#include "support/result_matchers.h"
 #include "unit/store/time_fixture.h"
 
 namespace sigedge::store {
@@ -61,6 +62,15 @@ TEST_F(TimeCorrectionTest, GenerationThatNoSecondStoreReachesEndsWithItsVotes) {
   run_for(5s);
   EXPECT_EQ(get_label(0).get_generation_number(), 0);
   expect_true_time();
+}
+
+TEST_F(TimeCorrectionTest, StoreWhoseSavedGenerationIsRejectedNamesTheFile) {
+  restart_all_stores(0s);
+  stores[0].disk.state.time.generation = 3;
+  start_stores({0});
+  run_for(5s);
+  EXPECT_THAT(stores[0].replica->check_readiness(), FailsWith("delete data_directory/time-bound"));
+  expect_true_time({1, 2});
 }
 
 TEST_F(TimeCorrectionTest, ProxiesOfRelease040DoNotUndoIt) {
