@@ -40,8 +40,9 @@ Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view v
   }
   const Result<RevocationRecord> record = decode_revocation_record(*object);
   if (!record) return record.error();
-  announced_version_ = std::max(announced_version_, record->version);
-  return add_record(id, {std::string(name), record->version}, value);
+  if (!add_record(id, {std::string(name), record->version}, value)) return false;
+  announced_ = *record;
+  return true;
 }
 
 Result<bool> AdminRecords::merge_revocations(std::uint64_t id, std::string_view name,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "control/records.h"
@@ -12,7 +13,8 @@ namespace sigedge::control {
 // has an empty name.
 inline constexpr std::string_view kExclusionPrefix = "exclusion/";  // Then a node's name.
 inline constexpr std::string_view kStoreListName = "stores";
-// The version of the latest revocation, which reveals a loss of all batches that have it.
+// The version of the latest revocation, and how many buckets had a batch then. Neither decreases,
+// so they reveal a loss on every disk.
 inline constexpr std::string_view kRevocationVersionName = "revocation-version";
 
 // The gauge with get_digest() of the records that a node has applied and saved.
@@ -46,10 +48,14 @@ class AdminRecords {
   [[nodiscard]] const Revocations& get_revocations() const { return revocations_; }
   // The highest that any record has or names.
   [[nodiscard]] std::uint64_t get_revocation_version() const {
-    return std::max(merged_version_, announced_version_);
+    return std::max(merged_version_, announced_.version);
   }
-  [[nodiscard]] bool lacks_latest_revocation() const {
-    return merged_version_ < announced_version_;
+  [[nodiscard]] bool lacks_announced_revocation() const {
+    return merged_version_ < announced_.version || count_buckets() < announced_.bucket_count;
+  }
+  // Counts those that have a batch.
+  [[nodiscard]] std::uint32_t count_buckets() const {
+    return std::ranges::count_if(revocations_.buckets, std::not_fn(&Revocations::Bucket::empty));
   }
   [[nodiscard]] const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
   [[nodiscard]] const std::optional<StoreList>& get_store_list() const { return store_list_; }
@@ -66,7 +72,7 @@ class AdminRecords {
   std::uint64_t id_sum_ = 0;
   Revocations revocations_;
   std::uint64_t merged_version_ = 0;
-  std::uint64_t announced_version_ = 0;
+  RevocationRecord announced_;
   std::set<std::string> excluded_names_;
   std::optional<StoreList> store_list_;
 };

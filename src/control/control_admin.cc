@@ -194,13 +194,16 @@ struct ControlAdmin::State {
     for (std::string& batch :
          make_revocation_batches(records.get_revocations(), entries, convert_to_seconds(now))) {
       if (batch.size() > kMaxBatchSize) {
-        return make_error("a batch of revocations has {} bytes, expected at most {}", batch.size(),
-                          kMaxBatchSize);
+        return make_error(
+            "a batch of revocations has {} bytes, expected at most {}; list so many certificates "
+            "in tls.phone_crl",
+            batch.size(), kMaxBatchSize);
       }
       SIGEDGE_CHECK(records.merge_value("", sign_admin_bytes(*key, std::move(batch))));
     }
     return add_record(std::string(kRevocationVersionName),
-                      encode_revocation_record({entries.front().version}));
+                      encode_revocation_record({.version = entries.front().version,
+                                                .bucket_count = records.count_buckets()}));
   }
 
   // Runs `update` between loading and saving the durable copy. Other commands that use it wait.
@@ -432,7 +435,8 @@ Result<> ControlAdmin::read_records(bool needs_store) {
 Result<> ControlAdmin::check_revocations_complete() const {
   if (!state_->replica.has_lost_revocation()) return {};
   return Error{
-      "neither this plan nor a node that answers has the latest revocation; start the other nodes, "
+      "neither this plan nor a node that answers has the latest revocations; start the other "
+      "nodes, "
       "or run `sigedge cluster init` with the current plan, or with --assume-current"};
 }
 

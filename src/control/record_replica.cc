@@ -88,7 +88,7 @@ void RecordReplica::add_answer(const RecordPeer& peer, bool is_peer_current, boo
 }
 
 bool RecordReplica::has_lost_revocation() const {
-  return records_.lacks_latest_revocation() &&
+  return records_.lacks_announced_revocation() &&
          std::ranges::none_of(answers_, [](const auto& entry) { return entry.second.is_current; });
 }
 
@@ -111,7 +111,7 @@ void RecordReplica::update_current(const std::vector<StoreNode>& stores, EtcdSta
   const std::size_t silent_count =
       etcd_state == EtcdState::kAwaited ? SIZE_MAX : count_silent_domains(stores);
   is_current_ =
-      !records_.lacks_latest_revocation() &&
+      !records_.lacks_announced_revocation() &&
       (silent_count == 0 || (etcd_state == EtcdState::kRead &&
                              count_silent_domains(stores, /*needs_intact_disk=*/true) <= 1));
   for (const auto& [name, answer] : answers_) {

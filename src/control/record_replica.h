@@ -61,7 +61,7 @@ class RecordReplica {
   // etcd is awaited, so do those of every failure domain, or of all but one together with
   //  - another current node, whose exclusion those domains would know, or
   //  - etcd, if their disks are intact.
-  // Disks never suffice while they lack the latest revocation.
+  // Disks never suffice while they lack an announced revocation.
   void update_current(const std::vector<StoreNode>& stores, EtcdState etcd_state);
   // States that the loaded files are the last that a current process saved.
   void set_intact() { answers_[name_].is_intact = true; }

@@ -182,6 +182,7 @@ std::string encode_revocation_record(const RevocationRecord& record) {
   json object{{"version", record.version},
               {"revoked_until_us", record.revoked_until.time_since_epoch().count()}};
   if (!record.serials.empty()) object["serials"] = record.serials;
+  if (record.bucket_count != 0) object["bucket_count"] = record.bucket_count;
   if (record.base_version) object["base_version"] = *record.base_version;
   return object.dump();
 }
@@ -194,6 +195,8 @@ Result<RevocationRecord> decode_revocation_record(std::string_view text) {
         version <= kMaxRevocationVersion ? version : 0,
         ClusterTime(Duration(decode_integer<std::int64_t>(object, "revoked_until_us"))),
         object.value("serials", std::set<std::string>())};
+    if (object.contains("bucket_count"))
+      record.bucket_count = decode_integer<std::uint32_t>(object, "bucket_count");
     if (object.contains("base_version")) {
       record.base_version =
           std::min(decode_integer<std::uint64_t>(object, "base_version"), record.version);

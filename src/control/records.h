@@ -60,6 +60,7 @@ struct RevocationRecord {
   std::set<std::string> serials;  // Of revoked certificates.
   // Single changes with a higher version override it. If absent, it equals `version`.
   std::optional<std::uint64_t> base_version;
+  std::uint32_t bucket_count = 0;  // Only in kRevocationVersionName.
 };
 
 std::string encode_revocation_record(const RevocationRecord& record);

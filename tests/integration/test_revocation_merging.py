@@ -322,3 +322,21 @@ def test_etcd_reveals_that_every_node_was_restored_from_a_backup(start_cluster, 
     assert_waits_for_revocations(proxy, config_path)
     cluster.run_admin_command("cluster", "init")
     assert_never_granted(proxy, config_path)
+
+
+def test_loss_of_an_earlier_batch_on_every_node_admits_no_phone(start_cluster):
+    cluster = start_cluster(proxies=1)
+    nodes = [*cluster.stores, *cluster.gateways, *cluster.proxies]
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    cluster.run_admin_command("flow", "revoke", "alice")
+    paths = list(cluster.directory.glob("data/state/*/revocations/*"))
+    cluster.run_admin_command("flow", "revoke", "bob")
+    for node in nodes:
+        node.kill()
+    for path in paths:
+        path.unlink()
+    for node in nodes:
+        node.restart(wait=False)
+    assert_waits_for_revocations(cluster.proxies[0], config_path, duration_s=1)
+    cluster.run_admin_command("cluster", "init")
+    assert_never_granted(cluster.proxies[0], config_path)

@@ -157,8 +157,10 @@ void RevocationPlane::start_command() {
         records.merge_value("", control::sign_admin_bytes(signing_key_, std::move(batch))));
   const std::string_view name = control::kRevocationVersionName;
   SIGEDGE_CHECK(records.merge_value(
-      name, control::sign_admin_value(signing_key_, name,
-                                      control::encode_revocation_record({entry.version}))));
+      name, control::sign_admin_value(
+                signing_key_, name,
+                control::encode_revocation_record(
+                    {.version = entry.version, .bucket_count = records.count_buckets()}))));
   poll_confirmation();
 }
 
@@ -197,7 +199,7 @@ void RevocationPlane::restore_backup(const Host& host, bool is_snapshot) {
 
 void RevocationPlane::supply_lost_records() {
   const auto is_waiting = [&](const Host& store) {
-    return nodes_.at(&store).replica->get_records().lacks_latest_revocation();
+    return nodes_.at(&store).replica->get_records().lacks_announced_revocation();
   };
   if (!std::ranges::all_of(world_.get_hosts(Role::kStore), is_waiting)) return;
   world_.record_fault("change: cluster init");
