@@ -1,0 +1,43 @@
+# Attempts to break cluster time and revocations
+
+A model that had written neither mechanism read both, and then tested the real programs.
+
+## Found and fixed
+
+| Attempt | Result | Fix |
+|---|---|---|
+| Revoke 5,000 certificates of one identity, as a fleet of kiosks would | The import took 7.4 s, and each later change 2.2 s. A merge compared all pairs, and a gateway hashed every serial number for each of that identity's messages. | Entries are sorted by the certificate's tag, so both are binary searches. 40,000 now take 0.9 s. An entry has 4 more bytes. |
+| Lose one earlier batch on every node, as a job that deletes old files would | **A proxy admitted the revoked phone.** etcd named only the latest version, which another batch had. | That record also counts the buckets that have a batch, which never decreases. Proxies wait, and `cluster init` supplies the plan's copy. |
+| 44 files as people save or mistype them | **The command succeeded and revoked nobody** for Latin-1, a zero-width or directional character, `sip:*@domain` and `@domain`. `Alice <a>, Bob <b>` revoked only Bob, and `URI;serial=5E` the whole identity. | Each is refused, with its cause. |
+| Flip a bit of a store's saved generation. Or correct the time, rotate the authority, and delete two stores' files. | The store never gets a time, which is safe. But it said "1 of 3 stores are reachable". | It names the peer that rejects its generation, and the file to delete. |
+
+The count does not reveal that every node's batch of one bucket was replaced by an older one while a later batch of another stayed. A version for each bucket would, but dropping an expired entry can lower it.
+
+## Held
+
+- `test_control_audit.py`, 12 runs of 40 random steps on 3 or 6 stores. It kills, pauses and restarts any nodes, and erases, rolls back or flips bits in the files of one zone's stores and of all proxies and gateways.
+  Commands came from two copies of the plan, with clocks 7 h off. 46 of 106 were confirmed, and none of 340 answered handshakes contradicted one. With wall clocks from 40 years behind to 300 days ahead, before and after a correction,
+  none of 745 readings of a ready store's time was off by 3 s, and no record was lost.
+- An import of 200,000 that is killed at six points, between restarts and commands from an older plan.
+- A correction, a new authority, two replaced disks, and then a start without the third store.
+
+`--expires` with a mistyped past date ends the entry at the next command. Lists of expired certificates are legitimate, so that stays.
+
+## The rows that stay in the README
+
+Each proof ([1101](1101-two-partition-map-rows.md), [1121](1121-when-revocations-are-current.md), [1146](1146-four-registrar-limits.md)) was checked for an input that differs between its two histories. None was found.
+The two rows on revocations are one choice: refusing in the first widens the second to any cold start without a zone. In the first, none of the four holders of the revocation is both reachable and intact, and two have lost confirmed writes, which is beyond P1.
+
+## Size: still a miss
+
+The goal was under 1,900 lines. This review removed the per-identity map, and two of a replica's three sets of answers, but its fixes added as much.
+
+| Part | Lines |
+|---|---|
+| Cluster time, on stores and their clients | 1,042 |
+| Revocations, without commands and CRLs | 1,126 |
+| The records and protocols of 0.4.0 | 198 |
+| Sum | 2,366 |
+
+The only cut of that size is the rule of age with the proxies' samples, which leaves the majority's interval. Two stores that restart with wrong clocks would then move every running node, which 0.4.0 survives and
+`RandomClockFaultTest` requires. It was not made.
