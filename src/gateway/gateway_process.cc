@@ -92,8 +92,8 @@ class GatewayProcess {
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       threads_.push_back(std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
     }
-    trunk::TrunkHub& hub =
-        context_.trunk_hub.emplace(threads_.size(), threads_.front()->get_loop());
+    trunk::TrunkHub& hub = context_.trunk_hub.emplace(threads_.size(), threads_.front()->get_loop(),
+                                                      node_.get_metrics());
     node_.check_socket_buffer_size(sip_transport::kSocketBufferSize);
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {

@@ -154,8 +154,8 @@ bool GatewayWorker::send_trunk_message(TrunkId trunk_id, ByteView message) {
 
 void GatewayWorker::close_trunk(TrunkId trunk_id) { output_.close_trunk(trunk_id); }
 
-std::size_t GatewayWorker::get_queued_byte_count(TrunkId trunk_id) const {
-  return output_.get_queued_byte_count(trunk_id);
+TrunkLoad GatewayWorker::get_trunk_load(TrunkId trunk_id) const {
+  return output_.get_trunk_load(trunk_id);
 }
 
 void GatewayWorker::open_connections(const SocketAddress& node) {

@@ -167,7 +167,7 @@ class GatewayWorker final : private RelayOutput,
   // gateway_worker.cc
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId trunk_id) const override;
   void open_connections(const SocketAddress& node) override;
   void close_connections(const SocketAddress& node) override;
   void send_probe(const SocketAddress& node) override;

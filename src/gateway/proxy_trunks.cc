@@ -115,7 +115,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
     auto& [trunk_id, trunk] = *next++;
     const Duration silence = now - trunk.last_heard_at;
     trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap;
-    if (silence > timing::kTrunkSilenceTimeout) {
+    if (trunk.writer.has_timed_out(silence)) {
       close_trunk(now, trunk_id);
     } else {
       max_proxy_count_ = std::max(max_proxy_count_, trunk.cluster.proxy_count);

@@ -59,7 +59,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
  private:
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId trunk_id) const override;
 
   void maintain_connections(const SocketAddress& node, std::size_t count) override;
   void release_connections(const SocketAddress& node) override;

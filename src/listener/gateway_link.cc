@@ -44,26 +44,16 @@ void GatewayLink::handle_trunk_open(MonotonicTime now, TrunkId trunk_id) {
 
 void GatewayLink::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
   advance_time(now);
-  if (!trunks_.has_trunk(trunk_id)) return;
-  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
-  if (!decoded) return trunks_.close_trunk(trunk_id);
+  const std::optional<TrunkMessage> decoded = trunks_.receive_message(now, trunk_id, message);
+  if (!decoded) return;
   std::visit(
-      Overloaded{
-          [&](const RelayedFrame& relayed) { handle_downlink_frame(trunk_id, relayed); },
-          [&](const GatewayStatus& status) { trunks_.update_status(now, trunk_id, status); },
-          [&](const GatewayTime& time) {
-            clock_.add_sample(now, time.process_id, time.cluster_time);
-          },
-          [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
-          [&](const LocationNotice& notice) { handle_location(trunk_id, notice); },
-          [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-          [&](const AdmissionLevel& level) { trunks_.set_admission_level(now, trunk_id, level); },
-          [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
-          [&](const DemotionReport& report) {
-            trunks_.handle_demotion_report(now, trunk_id, report);
-          },
-          [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
-          [](const auto& /*not_for_listeners*/) {}},
+      Overloaded{[&](const RelayedFrame& relayed) { handle_downlink_frame(trunk_id, relayed); },
+                 [&](const GatewayTime& time) {
+                   clock_.add_sample(now, time.process_id, time.cluster_time);
+                 },
+                 [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+                 [&](const LocationNotice& notice) { handle_location(trunk_id, notice); },
+                 [](const auto& /*not_for_listeners*/) {}},
       *decoded);
 }
 

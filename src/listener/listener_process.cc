@@ -77,7 +77,7 @@ class ListenerProcess {
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       workers_.emplace_back(fmt::format("worker-{}", index));
     }
-    trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop());
+    trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop(), node_.get_metrics());
     trunk_connector_.emplace(*trunk_hub_, node_.get_tls_context());
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       WorkerThread& entry = workers_[index];

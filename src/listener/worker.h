@@ -36,8 +36,8 @@ class Worker final : private TrunkOutput {
     return trunks_.send_message(trunk_id, message);
   }
   void close_trunk(TrunkId trunk_id) override { trunks_.close_trunk(trunk_id); }
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override {
-    return trunks_.get_queued_byte_count(trunk_id);
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId trunk_id) const override {
+    return trunks_.get_load(trunk_id);
   }
 
   trunk::TrunkCallbacks make_trunk_callbacks();

@@ -206,6 +206,8 @@ bool MessageChannel::send_message(ByteView message) {
   return true;
 }
 
+void MessageChannel::set_max_unsent_size(int size) { state_->stream.set_max_unsent_size(size); }
+
 void MessageChannel::set_read_paused(bool is_paused) { state_->stream.set_read_paused(is_paused); }
 
 bool MessageChannel::is_open() const {

@@ -16,6 +16,9 @@
 
 namespace sigedge::net {
 
+// Lets a handshake finish through a link that queues each packet for 3 s.
+inline constexpr Duration kCongestedHandshakeTimeout = 30s;
+
 struct ChannelOptions {
   std::shared_ptr<const TlsContext> tls_context;
   std::vector<NodeRole> peer_roles;  // The roles that the peer may have. Must not be empty.
@@ -59,7 +62,8 @@ class MessageChannel {
   // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
   // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
   bool send_message(ByteView message);
-  // As in TcpStream.
+  // These two are as in TcpStream.
+  void set_max_unsent_size(int size);
   void set_read_paused(bool is_paused);
 
   [[nodiscard]] bool is_open() const;
@@ -117,6 +121,7 @@ class ChannelServer {
 };
 
 // Keeps a channel to one address open, with a jittered backoff of at most 500 ms between attempts.
+// After a timeout, one attempt with kCongestedHandshakeTimeout runs beside the usual ones.
 // on_open and on_close alternate. A failed attempt invokes only the optional `on_connect_failure`.
 class ChannelClient {
  public:

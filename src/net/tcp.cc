@@ -302,14 +302,20 @@ void TcpStream::set_keepalive_time(Duration idle_time) {
   set_socket_option(state_->socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
+void TcpStream::set_max_unsent_size(int size) {
+  set_socket_option(state_->socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
+}
+
 std::size_t TcpStream::read_peer_window_size() const {
   return read_tcp_info(state_->socket).tcpi_snd_wnd;
 }
 
 SegmentCounts TcpStream::read_segment_counts() const {
+  constexpr std::uint32_t kMaxBaseRoundTripUs = 50'000;
   const tcp_info info = read_tcp_info(state_->socket);
   return {info.tcpi_segs_in, info.tcpi_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack,
-          1us * (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
+          1us * (info.tcpi_rtt - std::min({info.tcpi_rtt, info.tcpi_min_rtt, kMaxBaseRoundTripUs})),
+          info.tcpi_rcv_ooopack};
 }
 
 bool TcpStream::is_retransmitting() const {

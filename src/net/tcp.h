@@ -13,7 +13,10 @@ struct SegmentCounts {
   std::uint32_t received_count = 0;
   std::uint32_t sent_count = 0;
   std::uint32_t lost_count = 0;  // Retransmitted ones, and those that arrived after a gap.
-  Duration queue_delay{};        // By which the smoothed round trip now exceeds the shortest.
+  // By which the smoothed round trip now exceeds the shortest, or 50 ms if that is less: the
+  // connection may have opened through a queue.
+  Duration queue_delay{};
+  std::uint32_t out_of_order_count = 0;  // Of the received ones.
 };
 
 // Accepts connections. While the process has no free descriptor, they wait in the backlog.
@@ -93,6 +96,8 @@ class TcpStream {
   void set_user_timeout(Duration timeout);
   // The kernel probes the peer after `idle_time` without input, and then every second.
   void set_keepalive_time(Duration idle_time);
+  // The kernel takes no more from the write queue while it has about `size` unsent bytes.
+  void set_max_unsent_size(int size);
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);
 

@@ -24,6 +24,10 @@ inline constexpr Duration kTrunkHeartbeatInterval = 500ms;
 // A trunk that is silent for longer has missed a heartbeat.
 inline constexpr Duration kMaxHeartbeatGap = kTrunkHeartbeatInterval * 3 / 2;
 inline constexpr Duration kTrunkSilenceTimeout = 2500ms;
+// A trunk with a longer delay has a backlog, and gets nothing redundant.
+inline constexpr Duration kMaxTrunkDelay = 250ms;
+// A frame that has waited this long for a trunk's socket is dropped: it has been retransmitted.
+inline constexpr Duration kMaxTrunkSendDelay = 2 * kMaxRetransmissionTimeout;
 // A proxy worker measures each gateway this often.
 inline constexpr Duration kPingInterval = 100ms;
 // Proxies divert retransmissions from a gateway that has answered no ping for this long. It covers

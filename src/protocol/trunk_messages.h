@@ -300,6 +300,16 @@ ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& b
 // Skips unknown extensions. The result refers to `bytes`.
 std::optional<TrunkMessage> decode_trunk_message(ByteView bytes);
 
+struct TrunkLoad {
+  // Includes what is still in the queues of the link, while that has a long delay.
+  std::size_t queued_byte_count = 0;
+  // How late the link delivers bytes. It does not grow while nothing arrives.
+  Duration link_delay{};
+  Duration send_delay{};  // For how long the oldest queued message has waited for the socket.
+
+  [[nodiscard]] Duration get_delay() const { return link_delay + send_delay; }
+};
+
 class TrunkOutput {
  public:
   virtual ~TrunkOutput() = default;
@@ -310,7 +320,7 @@ class TrunkOutput {
   virtual void close_trunk(TrunkId trunk_id) = 0;
 
   // The default describes a trunk within one process.
-  [[nodiscard]] virtual std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const { return 0; }
+  [[nodiscard]] virtual TrunkLoad get_trunk_load(TrunkId /*trunk_id*/) const { return {}; }
 };
 
 }  // namespace sigedge

@@ -11,8 +11,8 @@
 
 namespace sigedge {
 
-// The sending side of one trunk. Once the queue has a backlog, each identity has a share of it, and
-// retransmissions do not queue up behind their originals.
+// The sending side of one trunk. Once the queue or the link has a backlog, each identity has a
+// share of it, and retransmissions do not queue up behind their originals.
 class TrunkWriter {
  public:
   // `output` must outlive the writer.
@@ -23,6 +23,9 @@ class TrunkWriter {
   bool send_message(const TrunkMessage& message, std::optional<IdentityHash> identity = {});
 
   [[nodiscard]] bool has_backlog();
+  [[nodiscard]] TrunkLoad get_load() const { return output_->get_trunk_load(trunk_id_); }
+  // Returns whether a peer from which nothing has arrived for `silence` counts as failed.
+  [[nodiscard]] bool has_timed_out(Duration silence) const;
 
  private:
   struct Backlog {
@@ -39,8 +42,7 @@ class TrunkWriter {
   TrunkOutput* output_;
   TrunkId trunk_id_;
   std::uint64_t written_byte_count_ = 0;
-  std::size_t max_queued_byte_count_ = 0;  // An upper bound, which saves most queries.
-  std::unique_ptr<Backlog> backlog_;       // Null without a backlog.
+  std::unique_ptr<Backlog> backlog_;  // Null without a backlog.
 };
 
 }  // namespace sigedge

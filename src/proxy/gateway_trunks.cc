@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/overloaded.h"
+
 namespace sigedge::proxy {
 namespace {
 
@@ -22,11 +24,40 @@ void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxySt
   trunks_.back().writer.send_message(own_status_);
 }
 
+std::optional<TrunkMessage> GatewayTrunks::receive_message(MonotonicTime now, TrunkId trunk_id,
+                                                           ByteView bytes) {
+  Trunk* trunk = find_trunk(trunk_id);
+  if (trunk == nullptr) return std::nullopt;
+  trunk->last_received_at = now;
+  std::optional<TrunkMessage> message = decode_trunk_message(bytes);
+  if (!message) {
+    close_trunk(trunk_id);
+    return std::nullopt;
+  }
+  bool is_for_caller = false;
+  std::visit(
+      Overloaded{
+          [&](const GatewayStatus& status) {
+            update_status(now, trunk_id, status);
+            is_for_caller = true;
+          },
+          [&](const DetouredFrame& detoured) { forward_frame(detoured); },
+          [&](const AdmissionLevel& level) { set_admission_level(now, trunk_id, level); },
+          [&](const Ping& reply) { handle_ping_reply(now, trunk_id, reply); },
+          [&](const DemotionReport& report) { handle_demotion_report(now, trunk_id, report); },
+          [&](const ReturnedFrame& returned) { handle_returned_frame(now, returned); },
+          [](const UnknownTrunkMessage& /*unknown*/) {},
+          [&](const auto& /*other*/) { is_for_caller = true; }},
+      *message);
+  if (!is_for_caller) message.reset();
+  return message;
+}
+
 void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
                                   const GatewayStatus& status) {
   Trunk* trunk = find_trunk(trunk_id);
   if (trunk == nullptr) return;
-  trunk->last_heard_at = now;
+  trunk->last_heard_at = trunk->last_received_at = now;
   const GatewayId gateway_id = make_gateway_id(status.worker.process_id);
   monitor_.add_trunk(trunk_id, gateway_id);
   fences_.record_return(gateway_id);
@@ -82,7 +113,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
     if (silence > timing::kMaxHeartbeatGap) {
       needs_detour_report_ |= selector_.mark_unresponsive(trunk.id);
     }
-    if (silence > kTrunkSilenceTimeout) {
+    if (trunk.writer.has_timed_out(now - trunk.last_received_at)) {
       silent_trunk_ids.push_back(trunk.id);
     } else if ((has_changed || trunk.next_heartbeat_at <= now) &&
                trunk.writer.send_message(own_status_)) {

@@ -37,6 +37,9 @@ class GatewayTrunks {
 
   // own_status.zone, here and in handle_tick(), must outlive this object.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
+  // Handles the messages that concern only the trunks. Returns any other, and also each status, for
+  // the caller to handle. The result refers to `bytes`.
+  std::optional<TrunkMessage> receive_message(MonotonicTime now, TrunkId trunk_id, ByteView bytes);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
   void set_admission_level(MonotonicTime now, TrunkId trunk_id, const AdmissionLevel& level);
   void handle_ping_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply) {
@@ -98,6 +101,7 @@ class GatewayTrunks {
     TrunkWriter writer;
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
+    MonotonicTime last_received_at = last_heard_at;  // Of any message, not only of a status.
     UplinkAdmission admission;
     std::vector<Detour> reported_detours;
   };

@@ -21,7 +21,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
-  trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop());
+  trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop(), node.get_metrics());
   trunk_connector_.emplace(*trunk_hub_, node.get_tls_context());
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];

@@ -101,36 +101,25 @@ void Worker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id) {
 
 void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
   advance_time(now);
-  if (!trunks_.has_trunk(trunk_id)) return;
-  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
-  if (!decoded) return trunks_.close_trunk(trunk_id);
+  const std::optional<TrunkMessage> decoded = trunks_.receive_message(now, trunk_id, message);
+  if (!decoded) return;
   std::visit(
-      Overloaded{
-          [&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
-          [&](const GatewayStatus& status) {
-            if (status.time_since_step_back &&
-                *status.time_since_step_back < now - epoch_adopted_at_) {
-              adopt_epoch(output_.acquire_epoch());
-            }
-            trunks_.update_status(now, trunk_id, status);
-            peers_.handle_heartbeat(now, trunk_id);
-          },
-          [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
-          [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-          [&](const AdmissionLevel& level) { trunks_.set_admission_level(now, trunk_id, level); },
-          [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
-          [&](const DemotionReport& report) {
-            trunks_.handle_demotion_report(now, trunk_id, report);
-          },
-          [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
-          [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
-          [&](const CapacityReport& report) {
-            for (const auto& [proxy_id, capacity] : report.capacities) {
-              if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
-            }
-          },
-          [](const UnknownTrunkMessage& /*unknown*/) {},
-          [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
+      Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
+                 [&](const GatewayStatus& status) {
+                   if (status.time_since_step_back &&
+                       *status.time_since_step_back < now - epoch_adopted_at_) {
+                     adopt_epoch(output_.acquire_epoch());
+                   }
+                   peers_.handle_heartbeat(now, trunk_id);
+                 },
+                 [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+                 [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
+                 [&](const CapacityReport& report) {
+                   for (const auto& [proxy_id, capacity] : report.capacities) {
+                     if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
+                   }
+                 },
+                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
 }
 

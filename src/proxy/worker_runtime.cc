@@ -112,8 +112,8 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
 
 void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
 
-std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {
-  return trunks_.get_queued_byte_count(trunk_id);
+TrunkLoad WorkerRuntime::get_trunk_load(TrunkId trunk_id) const {
+  return trunks_.get_load(trunk_id);
 }
 
 HintSlots WorkerRuntime::read_hints() {

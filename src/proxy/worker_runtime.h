@@ -57,7 +57,7 @@ class WorkerRuntime final : private WorkerOutput {
   Epoch acquire_epoch() override;
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId trunk_id) const override;
   HintSlots read_hints() override;
   void write_hint(HintIndex index, const std::optional<AddressHint>& hint) override;
 

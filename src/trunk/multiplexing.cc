@@ -1,7 +1,6 @@
 #include "trunk/multiplexing.h"
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 
 #include "base/byte_io.h"
@@ -88,6 +87,11 @@ EnvelopeBatch::Entry EnvelopeBatch::take_entry(ByteView& queue, std::size_t rece
   queue = queue_reader.peek_remaining();
   ByteReader reader(encoding);
   return {read_envelope(reader, receiver_count), encoding};
+}
+
+void EnvelopeBatch::append_entry(Bytes& queue, const Entry& entry) {
+  ByteWriter(queue).write_u16(entry.encoding.size());
+  net::append_bytes(queue, entry.encoding);
 }
 
 }  // namespace sigedge::trunk

@@ -1,6 +1,7 @@
 // How the trunks between two processes share one connection. docs/trunk.md is the specification.
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -25,6 +26,10 @@ struct Envelope {
   std::uint64_t receiver_mask = 0;  // Not 0. Bit i is the worker with index i.
   ByteView message;
 };
+
+void for_each_index(std::uint64_t mask, const auto& function) {
+  for (; mask != 0; mask &= mask - 1) function(std::countr_zero(mask));
+}
 
 // The first message of each side. It is repeated when `write_interval` changes.
 struct ConnectionSettings {
@@ -55,6 +60,7 @@ class EnvelopeBatch {
   void move_entries(Bytes& queue);
   // Removes the first entry from `queue`, which holds what move_entries() has appended.
   static Entry take_entry(ByteView& queue, std::size_t receiver_count);
+  static void append_entry(Bytes& queue, const Entry& entry);
 
  private:
   std::size_t sender_index_;

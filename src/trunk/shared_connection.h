@@ -38,7 +38,9 @@ struct SharedConnection {
   const net::CertificateInfo peer;
   const std::size_t peer_worker_count;
   std::vector<std::atomic<std::uint64_t>> dequeued_byte_counts;
-  std::atomic<Duration> queue_delay{};
+  // As in TrunkLoad.
+  std::atomic<Duration> link_delay{};
+  std::atomic<Duration> send_delay{};
 
   std::mutex outbox_mutex;
   Bytes outbox;  // From EnvelopeBatch::move_entries().

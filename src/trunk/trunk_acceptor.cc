@@ -8,12 +8,13 @@ TrunkAcceptor::TrunkAcceptor(TrunkHub& hub,
                              const std::shared_ptr<const net::TlsContext>& tls_context,
                              std::vector<net::FileDescriptor> sockets)
     : hub_(hub) {
+  net::ChannelOptions options =
+      make_channel_options(tls_context, {net::NodeRole::kProxy, net::NodeRole::kListener});
+  options.handshake_timeout = net::kCongestedHandshakeTimeout;
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     Port& port = ports_.emplace_back();
-    port.server.emplace(
-        hub.get_loop(), std::move(sockets[index]),
-        make_channel_options(tls_context, {net::NodeRole::kProxy, net::NodeRole::kListener}),
-        make_callbacks(port, index));
+    port.server.emplace(hub.get_loop(), std::move(sockets[index]), options,
+                        make_callbacks(port, index));
   }
 }
 

@@ -1,7 +1,5 @@
 #include "trunk/trunk_hub.h"
 
-#include <bit>
-
 #include "net/buffer.h"
 #include "service/log.h"
 #include "trunk/write_interval.h"
@@ -12,12 +10,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // A worker that is this far behind stops all reading, which moves the backlog to the senders.
 constexpr std::size_t kMaxUnreadSize = std::size_t{4} << 20;
-// The rest waits in the hub's queue, where it counts against its trunk.
-constexpr std::size_t kMaxChannelQueueSize = std::size_t{128} << 10;
-
-void for_each_index(std::uint64_t mask, const auto& function) {
-  for (; mask != 0; mask &= mask - 1) function(std::countr_zero(mask));
-}
+// Of a channel, and of its socket. The rest waits in the SendQueue, where it can still expire.
+constexpr std::size_t kMaxUnsentSize = std::size_t{32} << 10;
 
 }  // namespace
 
@@ -31,10 +25,14 @@ net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> 
           .max_queued_bytes = SIZE_MAX};
 }
 
-TrunkHub::TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop)
+TrunkHub::TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
+                   service::MetricsRegistry& metrics)
     : thread_(worker_count > 1 ? std::make_unique<net::LoopThread>("trunks") : nullptr),
       loop_(thread_ ? thread_->get_loop() : first_worker_loop),
-      workers_(worker_count) {
+      workers_(worker_count),
+      expired_frames_(metrics.add_counter(
+          "sigedge_trunk_expired_frames_total",
+          "Frames that were dropped because they had waited too long for a trunk's socket.")) {
   SIGEDGE_CHECK(worker_count <= kMaxWorkerCount);
   if (thread_) thread_->enable_monitoring();
 }
@@ -64,12 +62,14 @@ ConnectionId TrunkHub::add_connection(net::MessageChannel& channel,
     open_trunks(id, connection, 1);
   }
   channel.set_read_paused(is_read_paused_);
+  channel.set_max_unsent_size(kMaxUnsentSize);
   if (!sample_timer_.is_armed()) sample_timer_.start_periodic(kSampleInterval, tick_origin_);
   return id;
 }
 
 void TrunkHub::handle_message(ConnectionId id, ByteView bytes) {
   Connection& connection = connections_.at(id);
+  connection.has_received = true;
   if (!connection.is_shared) return queue_input(id, {0, connection.worker_mask, bytes});
   const std::size_t peer_worker_count =
       connection.shared ? connection.shared->peer_worker_count : 0;
@@ -83,7 +83,7 @@ void TrunkHub::handle_message(ConnectionId id, ByteView bytes) {
 
 void TrunkHub::handle_drain(ConnectionId id) {
   Connection& connection = connections_.at(id);
-  if (connection.is_blocked) write_queue(connection);
+  if (connection.is_blocked) write_queue(net::read_monotonic_time(), connection);
 }
 
 void TrunkHub::remove_connection(ConnectionId id) {
@@ -111,6 +111,8 @@ void TrunkHub::hand_over(net::EventLoop& loop, net::Task task) const {
 void TrunkHub::open_trunks(ConnectionId id, Connection& connection, std::size_t peer_worker_count) {
   connection.shared =
       std::make_shared<SharedConnection>(id, connection.peer, workers_.size(), peer_worker_count);
+  connection.queue.emplace(*connection.shared);
+  measure_link(net::read_monotonic_time(), connection);
   post_event(connection, connection.shared);
 }
 
@@ -164,18 +166,14 @@ void TrunkHub::write_connections() {
   bool has_output = false;
   for (auto& [id, connection] : connections_) {
     if (!connection.shared) continue;
-    SharedConnection& shared = *connection.shared;
-    if (const std::scoped_lock lock(shared.outbox_mutex); !shared.outbox.empty()) {
-      connection.queue.push_back(shared.outbox);
-      net::reset_buffer(shared.outbox);
-      has_output = true;
-    }
-    if (connection.queue.empty() || connection.is_blocked) continue;
+    has_output |= connection.queue->take_outbox(now);
+    if (connection.queue->is_empty() || connection.is_blocked) continue;
     if (now < connection.next_write_at) {
       next_write_at = std::min(next_write_at, connection.next_write_at);
     } else {
-      connection.next_write_at = now + compute_congested_write_interval(shared.queue_delay);
-      write_queue(connection);
+      connection.next_write_at =
+          now + compute_congested_write_interval(connection.shared->link_delay);
+      write_queue(now, connection);
     }
   }
   congestion_timer_.start_at(next_write_at);
@@ -184,23 +182,31 @@ void TrunkHub::write_connections() {
   write_timer_.start_at(now + write_interval_);
 }
 
-void TrunkHub::write_queue(Connection& connection) {
-  SharedConnection& shared = *connection.shared;
-  std::deque<Bytes>& queue = connection.queue;
-  for (; !queue.empty() && connection.channel.get_queued_byte_count() < kMaxChannelQueueSize;
-       queue.pop_front()) {
-    for (ByteView entries = queue.front(); !entries.empty(); ++message_count_) {
-      const auto [envelope, encoding] =
-          EnvelopeBatch::take_entry(entries, shared.peer_worker_count);
-      connection.channel.send_message(connection.is_shared ? encoding : envelope.message);
-      for_each_index(envelope.receiver_mask, [&shared, &envelope = envelope](std::size_t index) {
-        auto& count = shared.get_dequeued_byte_count(envelope.sender_index, index);
-        count.store(count.load(std::memory_order_relaxed) + envelope.message.size(),
-                    std::memory_order_relaxed);
-      });
-    }
+void TrunkHub::write_queue(MonotonicTime now, Connection& connection) {
+  SendQueue& queue = *connection.queue;
+  while (!queue.is_empty() && connection.channel.get_queued_byte_count() < kMaxUnsentSize) {
+    queue.write_batch(now, [&](const EnvelopeBatch::Entry& entry) {
+      connection.channel.send_message(connection.is_shared ? entry.encoding
+                                                           : entry.envelope.message);
+      ++message_count_;
+    });
   }
-  connection.is_blocked = !queue.empty();
+  connection.is_blocked = !queue.is_empty();
+}
+
+// While TCP waits for a lost segment, only those behind it show that the peer is alive.
+net::SegmentCounts TrunkHub::measure_link(MonotonicTime now, Connection& connection) {
+  const net::SegmentCounts counts = connection.channel.read_segment_counts();
+  if (std::exchange(connection.out_of_order_count, counts.out_of_order_count) !=
+      counts.out_of_order_count) {
+    connection.reordering_delay = now - connection.received_at;
+  }
+  if (std::exchange(connection.has_received, false)) {
+    connection.received_at = now;
+    connection.reordering_delay = {};
+  }
+  connection.shared->link_delay = std::max(counts.queue_delay, connection.reordering_delay);
+  return counts;
 }
 
 void TrunkHub::sample_connections() {
@@ -212,8 +218,8 @@ void TrunkHub::sample_connections() {
   std::vector<ConnectionSample> samples;
   for (auto& [id, connection] : connections_) {
     if (!connection.shared) continue;
-    samples.push_back({id, connection.peer.identity, connection.channel.read_segment_counts()});
-    connection.shared->queue_delay = samples.back().counts.queue_delay;
+    samples.push_back({id, connection.peer.identity, measure_link(now, connection)});
+    expired_frames_.increment(connection.queue->remove_expired(now));
     write_interval_ = std::max(write_interval_, connection.requested_interval);
     const Duration change = std::chrono::abs(own_interval - connection.announced_interval);
     if (connection.is_shared && change > connection.announced_interval / 4) {

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
+#include "service/metrics.h"
+#include "trunk/send_queue.h"
 #include "trunk/worker_trunks.h"
 
 namespace sigedge::trunk {
@@ -25,7 +26,8 @@ class TrunkHub {
     net::SegmentCounts counts;
   };
 
-  TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop);
+  TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
+           service::MetricsRegistry& metrics);
 
   void stop_thread();
 
@@ -64,9 +66,14 @@ class TrunkHub {
     bool is_shared = false;
     std::uint64_t worker_mask = 0;             // The workers that have trunks in it.
     std::shared_ptr<SharedConnection> shared;  // Null until the peer's settings have arrived.
-    std::deque<Bytes> queue;                   // Earlier contents of the outbox.
-    bool is_blocked = false;                   // The queue waits for the channel to drain.
+    std::optional<SendQueue> queue;
+    bool is_blocked = false;  // The queue waits for the channel to drain.
     MonotonicTime next_write_at;
+    // As of the latest sample: whether a message has arrived since, and when one last had.
+    bool has_received = false;
+    MonotonicTime received_at = net::read_monotonic_time();
+    Duration reordering_delay{};  // From then until a segment last arrived behind a gap.
+    std::uint32_t out_of_order_count = 0;
     Duration requested_interval{};  // By the peer.
     Duration announced_interval{};
   };
@@ -78,7 +85,8 @@ class TrunkHub {
   void post_event(const Connection& connection, const WorkerTrunks::Event& event);
   void update_read_pause();
   void write_connections();
-  void write_queue(Connection& connection);
+  void write_queue(MonotonicTime now, Connection& connection);
+  static net::SegmentCounts measure_link(MonotonicTime now, Connection& connection);
   void sample_connections();
   void announce_interval(Connection& connection, Duration interval);
 
@@ -86,6 +94,7 @@ class TrunkHub {
   net::EventLoop& loop_;
   const MonotonicTime tick_origin_ = net::read_monotonic_time();
   std::vector<Worker> workers_;
+  service::Counter& expired_frames_;
   std::map<ConnectionId, Connection> connections_;
   ConnectionId last_connection_id_ = 0;
   bool is_read_paused_ = false;

@@ -41,14 +41,11 @@ void WorkerTrunks::close_trunk(TrunkId trunk_id) {
   hub_.request_close(entry->first);
 }
 
-std::size_t WorkerTrunks::get_queued_byte_count(TrunkId trunk_id) const {
+TrunkLoad WorkerTrunks::get_load(TrunkId trunk_id) const {
   const Connection* connection = find_connection(trunk_id);
-  return connection != nullptr ? connection->count_queued_bytes(worker_index_, trunk_id) : 0;
-}
-
-Duration WorkerTrunks::get_queue_delay(TrunkId trunk_id) const {
-  const Connection* connection = find_connection(trunk_id);
-  return connection != nullptr ? connection->shared->queue_delay.load() : 0s;
+  if (connection == nullptr) return {};
+  return {connection->count_queued_bytes(worker_index_, trunk_id), connection->shared->link_delay,
+          connection->shared->send_delay};
 }
 
 void WorkerTrunks::append_input(Bytes& input, TrunkId trunk_id, ByteView message) {

@@ -39,8 +39,7 @@ class WorkerTrunks {
   bool send_message(TrunkId trunk_id, ByteView message);
   // Closes the trunk's connection, so on_close follows for its other trunks, at every worker.
   void close_trunk(TrunkId trunk_id);
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const;
-  [[nodiscard]] Duration get_queue_delay(TrunkId trunk_id) const;
+  [[nodiscard]] TrunkLoad get_load(TrunkId trunk_id) const;
 
   // The rest is for the hub's thread.
   static void append_input(Bytes& input, TrunkId trunk_id, ByteView message);

@@ -1,9 +1,13 @@
 """A proxy that has lost its connection to the only gateway."""
 
 import re
+import socket
+import time
+
+import pytest
 
 from harness.library_phone import LibraryPhone, open_tcp_core
-from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.processes import run_command
 from harness.sip_socket import complete_transaction
 from harness.waiting import wait_until
@@ -48,3 +52,35 @@ def test_idle_phone_leaves_a_proxy_that_has_lost_its_trunks(start_cluster):
         wait_until(lambda: proxy.get_metric("sigedge_trunks") == 2, f"{proxy} has both trunks")
         complete_transaction(phone, core, phone.make_request())
         assert phone.get_status().handshake_count == 1
+
+
+@pytest.mark.slow
+@run_in_network_namespace
+def test_trunks_outlast_a_full_queue_of_3_s_and_reconnect_through_it(start_cluster):
+    cluster = start_cluster(proxies=1, gateway_workers=2)
+    (proxy,), (gateway,) = cluster.proxies, cluster.gateways
+
+    def count_opened_trunks():
+        return proxy.read_log().count("trunk opened")
+
+    def fill_queue(packets_per_s, duration_s, is_done=lambda: False):
+        with socket.socket(type=socket.SOCK_DGRAM) as sink:
+            sink.bind(("127.0.0.1", 0))
+            for _ in range(duration_s * 10):
+                for _ in range(packets_per_s // 10):
+                    sink.sendto(b"", sink.getsockname())
+                time.sleep(0.1)
+                if is_done():
+                    return
+
+    # The link carries 500 packets a second, and both directions wait in its queue.
+    configure_network("ip link set lo mtu 1500")
+    configure_network("tc qdisc add dev lo root handle 1: tbf rate 1000000bps mpu 2000 burst 20000 limit 1")
+    configure_network("tc qdisc add dev lo parent 1:1 pfifo limit 1500")
+    fill_queue(600, 30)
+    assert count_opened_trunks() == 1
+    assert "closed a silent" not in proxy.read_log() + gateway.read_log()
+
+    gateway.restart(wait=False)
+    fill_queue(500, 60, lambda: count_opened_trunks() == 2)
+    assert count_opened_trunks() == 2

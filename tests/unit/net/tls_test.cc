@@ -1,5 +1,7 @@
 #include <openssl/crypto.h>
 
+#include <deque>
+
 #include "net/message_channel.h"
 #include "net/tls_session.h"
 #include "support/certificate_directory.h"
@@ -328,6 +330,22 @@ TEST_F(MessageChannelTest, TimesOutWhenServerIsSilent) {
   const FileDescriptor silent_socket = *listen_tcp_socket(address_);
   client_options_.handshake_timeout = 50ms;
   EXPECT_EQ(wait_for_connect_failure(), "TLS handshake did not finish within 50 ms");
+}
+
+TEST_F(MessageChannelTest, ClientConnectsAlthoughEachHandshakeExceedsItsTimeout) {
+  server_.reset();
+  std::deque<MessageChannel> channels;
+  std::deque<Timer> timers;
+  const TcpListener listener(
+      loop_, *listen_tcp_socket(address_), [&](FileDescriptor socket, const SocketAddress&) {
+        const auto serve = [&, shared = std::make_shared<FileDescriptor>(std::move(socket))] {
+          channels.emplace_back(loop_, std::move(*shared), server_options_, ChannelCallbacks{});
+        };
+        timers.emplace_back(loop_, serve).start_after(200ms);
+      });
+  client_options_.connect_timeout = client_options_.handshake_timeout = 50ms;
+  const ChannelClient client(loop_, address_, client_options_, {});
+  EXPECT_TRUE(wait_until([&] { return client.is_open(); }));
 }
 
 TEST_F(MessageChannelTest, ClientReconnectsAfterServerRestart) {

@@ -139,8 +139,8 @@ class TrunkWriterTest : public testing::Test, public TrunkOutput {
     return true;
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
-  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const override {
-    return queued_byte_count_;
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId /*trunk_id*/) const override {
+    return {queued_byte_count_, link_delay_, send_delay_};
   }
 
   bool send_frame(std::uint64_t identity) {
@@ -149,6 +149,8 @@ class TrunkWriterTest : public testing::Test, public TrunkOutput {
   }
 
   std::size_t queued_byte_count_ = 0;
+  Duration link_delay_{};
+  Duration send_delay_{};
   std::uint64_t frame_number_ = 0;
   Bytes frame_ = Bytes(1000);
   TrunkWriter writer_{*this, 1};
@@ -162,6 +164,35 @@ TEST_F(TrunkWriterTest, LimitsOneIdentityInBacklogUntilQueueDrains) {
   EXPECT_TRUE(writer_.send_message(GatewayStatus{}));
   queued_byte_count_ /= 2;
   EXPECT_TRUE(send_frame(1));
+}
+
+TEST_F(TrunkWriterTest, OmitsRetransmissionWhileItsOriginalCrossesASlowLink) {
+  link_delay_ = 1s;
+  RelayedFrame relayed{.frame = frame_, .is_first_transmission = true};
+  relayed.return_request.emplace();
+  const auto is_queued = [&] {
+    const std::size_t previous_count = queued_byte_count_;
+    EXPECT_TRUE(writer_.send_message(relayed, IdentityHash{1}));
+    return queued_byte_count_ != previous_count;
+  };
+  EXPECT_TRUE(is_queued());
+  relayed.is_first_transmission = false;
+  relayed.return_request->sent_at += 500ms;
+  EXPECT_FALSE(is_queued());
+  queued_byte_count_ = 0;
+  EXPECT_TRUE(is_queued());
+  relayed.return_request.reset();  // As after the gateway has returned it.
+  EXPECT_TRUE(is_queued());
+}
+
+TEST_F(TrunkWriterTest, TimeoutGrowsWithTheDelayOfTheLinkButNotWithItsOwnQueue) {
+  send_delay_ = 2s;
+  EXPECT_FALSE(writer_.has_timed_out(2500ms));
+  EXPECT_TRUE(writer_.has_timed_out(2501ms));
+  link_delay_ = 3s;
+  EXPECT_FALSE(writer_.has_timed_out(11s));
+  link_delay_ = 1h;
+  EXPECT_TRUE(writer_.has_timed_out(33s));
 }
 
 TEST_F(TrunkWriterTest, OmitsFrameOnlyWhileIdenticalOneWaitsInBacklog) {

@@ -38,7 +38,7 @@ struct RecordingWorker {
 
 // All workers run on `loop`, and the hub on its own thread if there are several.
 struct Process {
-  Process(net::EventLoop& loop, std::size_t worker_count) : hub(worker_count, loop) {
+  Process(net::EventLoop& loop, std::size_t worker_count) : hub(worker_count, loop, metrics) {
     for (std::size_t index = 0; index < worker_count; ++index)
       workers.emplace_back(loop, hub, index);
   }
@@ -49,6 +49,7 @@ struct Process {
         workers, [&](const RecordingWorker& worker) { return worker.open_ids.size() == count; });
   }
 
+  service::MetricsRegistry metrics;
   TrunkHub hub;
   std::deque<RecordingWorker> workers;
   std::optional<TrunkAcceptor> acceptor;
@@ -155,14 +156,14 @@ TEST_F(TrunkHubTest, KeepsTheBacklogOfAStalledWorkerAtItsSenderAndLosesNothing) 
   for (; trunks.send_message(trunk_id, message); ++sent_count) {
     if (sent_count % 100 == 0) loop_.run_once();
   }
-  EXPECT_GT(trunks.get_queued_byte_count(trunk_id), kMaxTrunkQueueSize - message.size());
-  EXPECT_EQ(trunks.get_queued_byte_count(trunk_id + 1), 0);
+  EXPECT_GT(trunks.get_load(trunk_id).queued_byte_count, kMaxTrunkQueueSize - message.size());
+  EXPECT_EQ(trunks.get_load(trunk_id + 1).queued_byte_count, 0);
   EXPECT_LT(gateway_->workers[0].trunks.get_unread_byte_count(), 5 << 20);
   wait_until([&] {
     stalled_loop_.run_once();
     return gateway_->workers[0].messages.size() == sent_count;
   });
-  EXPECT_EQ(trunks.get_queued_byte_count(trunk_id), 0);
+  wait_until([&] { return trunks.get_load(trunk_id).queued_byte_count == 0; });
 }
 
 TEST_F(TrunkHubTest, ServesAnUnsharedConnectionAtTheWorkerOfItsPort) {
