@@ -46,7 +46,7 @@ struct AckFrame {
 struct KeepaliveFrame {
   static constexpr std::uint8_t kType = 0x03;
 
-  std::uint32_t timestamp = 0;    // Opaque to the proxy.
+  std::uint32_t timestamp = 0;    // In milliseconds of a monotonic clock.
   std::uint32_t list_digest = 0;  // Of the phone's route list; 0 requests no route list.
 };
 

@@ -30,7 +30,7 @@ class Placement {
     std::uint16_t zone_index;
     std::uint16_t rank_in_zone;
     bool is_in_share;  // The endpoint is among those that the proxy takes.
-    std::uint8_t admission;
+    std::int8_t admission;
   };
   using Candidates = absl::InlinedVector<Candidate, 32>;
 

@@ -10,16 +10,16 @@ struct RouteCapacity {
   static constexpr std::uint8_t kFullShare = 255;
   // Of `admission`. A third route is admitted in at most 5 of 8 rounds, which keeps the fleet's
   // packet rate within the bound of P8, and admits every phone in one of two successive rounds.
-  static constexpr int kAllSecondRoutes = 128;
+  static constexpr int kAllSecondRoutes = 64;
   static constexpr int kMaxAdmission = kAllSecondRoutes + kAllSecondRoutes * 5 / 8;
 
   std::uint16_t weight = kDefaultWeight;  // Set by the operator, relative to the zone's others.
   // The part of kFullShare of the endpoints that the proxy takes. The others go to its zone's other
   // proxies, or lose their third route.
   std::uint8_t share = kFullShare;
-  // In units of 1 / kAllSecondRoutes: the probability that it admits a second route,
-  // plus the probability for a third route, which is 0 unless the former is 1.
-  std::uint8_t admission = kMaxAdmission;
+  // In units of 1 / kAllSecondRoutes. A phone with a draw in [0, 1) gets its n-th route there if
+  // the draw is under admission + 2 - n, and keeps an open one if it is under admission + 3 - n.
+  std::int8_t admission = kMaxAdmission;
 
   friend bool operator==(const RouteCapacity&, const RouteCapacity&) = default;
 };

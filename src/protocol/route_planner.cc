@@ -110,12 +110,41 @@ void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies,
   const auto first_lost = std::partition(nodes.begin(), nodes.end(), [&](const auto& node) {
     return !lost_proxies.contains(node.proxy_id);
   });
+  admissions_.clear();
+  for (const Placement::Node& node : std::span(nodes.begin(), first_lost)) {
+    if (node.capacity.share == 0) continue;
+    admissions_[node.proxy_id] = 1.0 * node.capacity.admission / RouteCapacity::kAllSecondRoutes;
+  }
   placement_ = Placement(nodes);
   live_placement_ = Placement({nodes.begin(), first_lost});
   lost_placement_ = Placement({first_lost, nodes.end()});
 }
 
-RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteRequest& request) const {
+// The phone's least saturated route counts as its first, which it always keeps.
+absl::InlinedVector<ProxyId, kRouteCount> RoutePlanner::select_evictions(
+    const RouteRequest& request) const {
+  absl::InlinedVector<std::pair<double, ProxyId>, kRouteCount> routes;
+  for (const ProxyId proxy_id : request.open_ids) {
+    const auto entry = admissions_.find(proxy_id);
+    if (entry != admissions_.end()) routes.emplace_back(entry->second, proxy_id);
+  }
+  std::ranges::sort(routes, std::greater());
+  absl::InlinedVector<ProxyId, kRouteCount> evicted_ids;
+  for (std::size_t index = 1; index < routes.size(); ++index) {
+    const auto [admission, proxy_id] = routes[index];
+    if (request.draw >= admission + (index == 1 ? 1 : 0)) evicted_ids.push_back(proxy_id);
+  }
+  return evicted_ids;
+}
+
+RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, RouteRequest request) const {
+  RoutePlan plan{.evicted_ids = select_evictions(request)};
+  absl::InlinedVector<ProxyId, kRouteCount> open_ids;
+  std::ranges::copy_if(request.open_ids, std::back_inserter(open_ids), [&](ProxyId proxy_id) {
+    return !absl::c_linear_search(plan.evicted_ids, proxy_id);
+  });
+  request.open_ids = open_ids;
+
   // A lost zone gets no substitute, unless the phone would be left with one route.
   const std::size_t target_count =
       std::min(request.max_route_count, std::max<std::size_t>(live_placement_.get_zone_count(), 2));
@@ -131,7 +160,6 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, const RouteReque
     });
   }
 
-  RoutePlan plan;
   const auto add_proxies = [&](const Candidates& candidates, std::size_t max_count) {
     for (const Candidate& candidate : candidates) {
       if (plan.proxy_ids.size() >= std::min(max_count, kRouteCount)) return;

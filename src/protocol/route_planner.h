@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -30,6 +32,8 @@ struct RoutePlan {
   absl::InlinedVector<ProxyId, kRouteCount> proxy_ids;
   std::size_t route_count =
       0;  // Of the first ones, which the phone keeps open. The rest are spare.
+  // Open routes at saturated proxies, to which the phone sends nothing more, not even a CLOSE.
+  absl::InlinedVector<ProxyId, kRouteCount> evicted_ids;
 };
 
 // Returns the draw of `endpoint` in its round `round_number`. Successive draws are spread evenly,
@@ -61,20 +65,22 @@ class RoutePlanner {
   // Whether every live proxy has published a capacity, and therefore knows the traffic classes.
   [[nodiscard]] bool has_traffic_classes() const { return has_traffic_classes_; }
 
-  [[nodiscard]] RoutePlan plan_routes(const EndpointId& endpoint,
-                                      const RouteRequest& request = {}) const;
+  [[nodiscard]] RoutePlan plan_routes(const EndpointId& endpoint, RouteRequest request = {}) const;
   // Prefers IPv4 addresses if `is_ipv4`, and otherwise IPv6 addresses.
   [[nodiscard]] RouteList make_route_list(const RoutePlan& plan, bool is_ipv4) const;
   // Equals the digest of make_route_list(), but allocates nothing.
   [[nodiscard]] std::uint32_t compute_digest(const RoutePlan& plan, bool is_ipv4) const;
 
  private:
+  [[nodiscard]] absl::InlinedVector<ProxyId, kRouteCount> select_evictions(
+      const RouteRequest& request) const;
   void index_members(const std::set<ProxyId>& lost_proxies,
                      const std::map<ProxyId, RouteCapacity>& capacities);
 
   std::set<ProxyId> registered_ids_;
   std::map<ProxyId, ProxyMember> members_;
   std::map<ProxyId, std::uint32_t> member_digests_;
+  absl::flat_hash_map<ProxyId, double> admissions_;  // Of live members that do not drain.
   Placement placement_;
   Placement live_placement_;
   Placement lost_placement_;

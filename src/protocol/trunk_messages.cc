@@ -52,11 +52,12 @@ void write_capacity(ByteWriter& writer, const std::optional<RouteCapacity>& valu
   const RouteCapacity capacity = value.value_or(RouteCapacity{.weight = 0});
   writer.write_u16(capacity.weight);
   writer.write_u8(capacity.share);
-  writer.write_u8(capacity.admission);
+  writer.write_u8(static_cast<std::uint8_t>(capacity.admission));
 }
 
 std::optional<RouteCapacity> read_capacity(ByteReader& reader) {
-  const RouteCapacity capacity{reader.read_u16(), reader.read_u8(), reader.read_u8()};
+  const RouteCapacity capacity{reader.read_u16(), reader.read_u8(),
+                               static_cast<std::int8_t>(reader.read_u8())};
   return capacity.weight != 0 ? std::optional(capacity) : std::nullopt;
 }
 

@@ -11,7 +11,10 @@ namespace {
 constexpr double kMinSaturatedRate = 200;
 constexpr double kMinLossFraction = 0.01;
 // A link with a long queue loses nothing until phones' keepalives have long timed out.
-constexpr Duration kMaxTrunkDelay = 100ms;
+constexpr Duration kMaxQueueDelay = 100ms;
+// A queue of keepalives caps the level at 1, and at 1 less for each further kDelayPerLevel. Phones
+// obey the level within seconds, so the queue stays far below the timeouts of trunks and reads.
+constexpr Duration kDelayPerLevel = 600ms;
 
 // The utilization to which admission fills the capacity.
 constexpr double kTargetUtilization = 0.95;
@@ -45,9 +48,10 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   const bool has_loss = sample.lost_segment_count >= 2 &&
                         static_cast<double>(sample.lost_segment_count) >=
                             kMinLossFraction * static_cast<double>(sample.segment_count);
-  // Trunks that have timed out in a queue report nothing more.
-  const bool has_queue = sample.trunk_delay ? *sample.trunk_delay > kMaxTrunkDelay
-                                            : sample.segment_count == 0 && was_strained_;
+  const Duration previous_delay = keepalive_delay_;
+  keepalive_delay_ = sample.keepalive_delay.value_or(keepalive_delay_ / 2);
+  const bool has_queue =
+      std::max(sample.trunk_delay.value_or(Duration()), keepalive_delay_) > kMaxQueueDelay;
   const bool is_strained =
       (has_loss || has_queue || sample.is_worker_overloaded) && rate >= kMinSaturatedRate;
   const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
@@ -63,13 +67,17 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   if (is_saturated) {
     // Refusing more gains nothing once little is being admitted.
     const bool is_opening = opening_rate > (1 - kTargetUtilization) * rate;
-    level_ = level_ > 2 ? 2 : level_ - (is_opening || level_ > 1 ? kLevelStep : 0);
+    const double min_level = is_opening ? kMinProbability : 1;
+    level_ = level_ > 2 ? 2 : std::max(level_ - kLevelStep, std::min(level_, min_level));
   } else if (!is_strained) {
     level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0)
                         : std::max(level_ + kLevelGain * (kTargetUtilization - utilization), 2.0);
   }
-  level_ =
-      std::clamp(level_, kMinProbability, steady_utilization < kFullUtilization ? kMaxLevel : 2);
+  level_ = std::min(level_, steady_utilization < kFullUtilization ? kMaxLevel : 2);
+  const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay;
+  if (is_saturated && excess_delay > 0s) {
+    level_ = std::max(1 - 1.0 * excess_delay / kDelayPerLevel, -1.0);
+  }
 }
 
 void CapacityController::update_estimate(double step_s, bool is_saturated) {
@@ -99,7 +107,7 @@ void CapacityController::update_share(double interval_count, double utilization,
 RouteCapacity CapacityController::get_capacity() const {
   const double admission = std::min(level_, 1.0) + std::max(std::min(level_, kMaxLevel) - 2, 0.0);
   return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
-          static_cast<std::uint8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes))};
+          static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes))};
 }
 
 double CapacityController::get_handshake_probability() const {

@@ -18,12 +18,14 @@ struct LoadSample {
   bool is_worker_overloaded = false;
   // The least queueing delay of any trunk that has received a segment.
   std::optional<Duration> trunk_delay;
+  std::optional<Duration> keepalive_delay;  // The least of any worker's KeepaliveDelayMeter.
 };
 
 // Derives a proxy's RouteCapacity. Its capacity is the packet rate at which its trunks lose
-// or delay segments, or a worker falls behind, and is unknown before that. Admission fills the
-// capacity that open routes leave, and the share changes only if they alone need too much or little
-// of it (journal/1001-admission-and-shares.md). It performs no I/O and reads no clock.
+// or delay segments, keepalives queue, or a worker falls behind, and is unknown before that.
+// Admission fills the capacity that open routes leave, and the share changes only if they alone
+// need too much or little of it (journal/1001-admission-and-shares.md). It performs no I/O and
+// reads no clock.
 class CapacityController {
  public:
   static constexpr Duration kSampleInterval = 1s;
@@ -38,6 +40,7 @@ class CapacityController {
   [[nodiscard]] double get_handshake_probability() const;
   // Returns 0 while it is unknown.
   [[nodiscard]] double get_max_packet_rate() const { return max_rate_; }
+  [[nodiscard]] Duration get_keepalive_delay() const { return keepalive_delay_; }
 
  private:
   void update_estimate(double step_s, bool is_saturated);
@@ -53,10 +56,12 @@ class CapacityController {
   double saturated_rate_ = 0;    // The value of `max_rate_` at the latest saturation.
   double saturated_time_s_ = 0;  // Since the capacity was last unknown.
   bool was_strained_ = false;
+  Duration keepalive_delay_{};
 
   double share_ = 1;
   double followed_share_ = 1;  // That which phones have learned so far, on average.
   // Second routes are admitted from 0 to 1, handshakes from 1 to 2, and third routes from 2.
+  // Open third routes are given up below 1, and second ones below 0.
   double level_ = 3;
 };
 

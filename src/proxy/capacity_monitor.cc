@@ -25,7 +25,11 @@ CapacityMonitor::CapacityMonitor(const WorkerOptions& options, service::MetricsR
                                         "The part of its placement that this proxy takes.")),
       admission_percent_(registry.add_gauge(
           "sigedge_route_admission_percent",
-          "The probability of admitting a second route, plus that for a third.")),
+          "The probability of admitting a second route, plus that for a third. Under 100, open "
+          "third routes are given up, and under 0, second ones.")),
+      queue_delay_ms_(registry.add_gauge("sigedge_link_queue_delay_milliseconds",
+                                         "For how long three quarters of the phones' keepalives "
+                                         "queue on their way to this proxy.")),
       capacity_(RouteCapacity{.weight = options.weight}),
       controller_(options.weight, options.keepalive.interval),
       summed_since_(net::read_monotonic_time()) {}
@@ -36,8 +40,10 @@ void CapacityMonitor::add_worker_sample(MonotonicTime now, const LoadSample& sam
   sum_.opening_packet_count += sample.opening_packet_count;
   sum_.segment_count += sample.segment_count;
   sum_.lost_segment_count += sample.lost_segment_count;
-  if (sample.trunk_delay)
-    sum_.trunk_delay = std::min(sum_.trunk_delay.value_or(Duration::max()), *sample.trunk_delay);
+  for (const auto delay : {&LoadSample::trunk_delay, &LoadSample::keepalive_delay}) {
+    if (!(sum_.*delay) || (sample.*delay && sample.*delay < sum_.*delay))
+      sum_.*delay = sample.*delay;
+  }
   sum_.is_worker_overloaded |= sample.is_worker_overloaded;
   if (++sample_count_ < worker_count_ ||
       now - summed_since_ < CapacityController::kSampleInterval / 2) {
@@ -47,6 +53,7 @@ void CapacityMonitor::add_worker_sample(MonotonicTime now, const LoadSample& sam
   controller_.add_sample(now - std::exchange(summed_since_, now), std::exchange(sum_, {}));
   const RouteCapacity capacity = controller_.get_capacity();
   capacity_ = capacity;
+  queue_delay_ms_.set_value(controller_.get_keepalive_delay() / 1ms);
   max_packet_rate_.set_value(std::lround(controller_.get_max_packet_rate()));
   share_percent_.set_value(100 * capacity.share / RouteCapacity::kFullShare);
   admission_percent_.set_value(100 * capacity.admission / RouteCapacity::kAllSecondRoutes);

@@ -388,7 +388,8 @@ ProxyStatus Worker::make_status() const {
                                  view_.route_planner->get_registered_count(proxy_id_)),
                              .active_route_count = static_cast<std::uint8_t>(options_.route_count),
                              .keepalive_interval = options_.keepalive.interval},
-          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
+          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies ||
+                     (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_),
           .revocation_digest = view_.revocations->digest,
           .capacity = capacity_,
           .epoch = shorten_epoch(epoch_)};

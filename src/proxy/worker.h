@@ -12,6 +12,7 @@
 #include "proxy/gateway_trunks.h"
 #include "proxy/hint_table.h"
 #include "proxy/identity_limits.h"
+#include "proxy/keepalive_delay_meter.h"
 #include "proxy/load_queue.h"
 #include "proxy/notice_scan.h"
 #include "proxy/path_validator.h"
@@ -77,6 +78,7 @@ class Worker {
     return peers_.get_route_planner();
   }
   [[nodiscard]] WorkerStatistics get_statistics() const;
+  std::optional<Duration> take_keepalive_delay() { return keepalive_delays_.take_delay(); }
 
  private:
   struct LivenessCheck {
@@ -177,6 +179,7 @@ class Worker {
   OverloadMonitor overload_;
   PeerMonitor peers_;
   RouteCapacity capacity_{.weight = options_.weight};
+  KeepaliveDelayMeter keepalive_delays_{options_.keepalive.interval};
   NoticeScan notices_;
   HintTable hints_;
   WorkerStatistics statistics_;

@@ -238,10 +238,11 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
           worker_count)) {
     reply.emplace_back(RenewFrame{});
   }
+  const std::uint32_t timestamp = find_frame<KeepaliveFrame>(frames)->timestamp;
+  keepalive_delays_.add_keepalive(now_, flow.id, timestamp, is_quiet);
   if (is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
 
-  reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
-                                         cluster_time_, is_checked_path(flow, source)});
+  reply.emplace_back(KeepaliveReplyFrame{timestamp, cluster_time_, is_checked_path(flow, source)});
   reply.emplace_back(is_quiet ? trunks_.make_offer(flow.endpoint) : offer);
 }
 

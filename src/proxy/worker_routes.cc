@@ -63,6 +63,12 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   }
   if (report == nullptr) return;
   RoutePlanFrame frame{static_cast<std::uint8_t>(plan.route_count), planner.has_traffic_classes()};
+  const auto planned_ids = std::span(plan.proxy_ids).first(plan.route_count);
+  for (const ProxyId proxy_id : plan.evicted_ids) {
+    if (std::ranges::count(planned_ids, proxy_id) == 0 &&
+        frame.lost_ids.size() < RouteList::kMaxEntryCount)
+      frame.lost_ids.push_back(proxy_id);
+  }
   const auto add_if_lost = [&](ProxyId proxy_id) {
     if (peers_.is_lost(proxy_id) && frame.lost_ids.size() < RouteList::kMaxEntryCount &&
         std::ranges::count(frame.lost_ids, proxy_id) == 0) {
@@ -71,7 +77,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   };
   if (!request.is_congested) {
     std::ranges::for_each(report->proxy_ids, add_if_lost);
-    std::ranges::for_each(std::span(plan.proxy_ids).first(plan.route_count), add_if_lost);
+    std::ranges::for_each(planned_ids, add_if_lost);
   }
   reply.emplace_back(std::move(frame));
 }

@@ -1,6 +1,10 @@
 #include "load/distributed_run.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <fstream>
+#include <iostream>
 
 #include "base/quote.h"
 #include "load/interruption.h"
@@ -29,11 +33,33 @@ Result<ShardLayout> make_shard_layout(const DistributedRunOptions& options) {
   return shard;
 }
 
-}  // namespace
-
 MonotonicTime to_monotonic_time(double unix_time_s) {
   const ClusterTime time(checker::from_seconds(unix_time_s));
   return net::read_monotonic_time() + (time - net::read_wall_time());
+}
+
+}  // namespace
+
+MonotonicTime get_start_time(const DistributedRunOptions& options) {
+  return options.start_unix_time_s == 0 ? kNoDeadline
+                                        : to_monotonic_time(options.start_unix_time_s);
+}
+
+Result<MonotonicTime> complete_start_time(MonotonicTime start_time) {
+  if (start_time != kNoDeadline) return start_time;
+  fmt::print(stderr, "ready; waiting for the start time on standard input\n");
+  const Result<> waited = wait_until([] {
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+    return poll(&input, 1, 0) > 0;
+  });
+  if (!waited) return waited.error();
+  double unix_time_s = 0;
+  std::cin >> unix_time_s;
+  const double remaining_s = unix_time_s - net::read_wall_time().time_since_epoch() / 1.0s;
+  if (!(remaining_s > 0 && remaining_s < 86'400)) {
+    return Error{"standard input has no start time, expected one of the next day in Unix seconds"};
+  }
+  return to_monotonic_time(unix_time_s);
 }
 
 Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
@@ -88,7 +114,7 @@ Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& opt
 
 Result<checker::RunRecord> run_shard(const Scenario& scenario,
                                      const DistributedRunOptions& options) {
-  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
+  const MonotonicTime start_time = get_start_time(options);
   const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
   if (!plan) return plan.error();
   const Result<ShardLayout> shard = make_shard_layout(options);
@@ -99,7 +125,7 @@ Result<checker::RunRecord> run_shard(const Scenario& scenario,
   if (!context) return context.error();
 
   const MonotonicTime connect_time = to_monotonic_time(options.connect_unix_time_s);
-  if (std::max(connect_time, net::read_monotonic_time()) >= origin)
+  if (std::max(connect_time, net::read_monotonic_time()) >= start_time)
     return Error{"--start-time has passed, or is not after --connect-time"};
   const Result<> waited = wait_until([&] { return net::read_monotonic_time() >= connect_time; });
   if (!waited) return waited.error();
@@ -107,7 +133,10 @@ Result<checker::RunRecord> run_shard(const Scenario& scenario,
                          /*includes_generator=*/true);
   const auto generator = Generator::start(*std::move(context), *std::move(core_socket));
   if (!generator) return generator.error();
-  const ConnectPhase connection = wait_for_phones(**generator, origin);
+  const ConnectPhase connection = wait_for_phones(**generator, start_time);
+  const Result<MonotonicTime> completed_time = complete_start_time(start_time);
+  if (!completed_time) return completed_time.error();
+  const MonotonicTime origin = *completed_time;
 
   DeclaredFaults faults(scenario);
   NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/true, {});
@@ -124,7 +153,9 @@ Result<checker::RunRecord> run_shard(const Scenario& scenario,
 
 Result<checker::RunRecord> observe_nodes(const Scenario& scenario,
                                          const DistributedRunOptions& options) {
-  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
+  const Result<MonotonicTime> start_time = complete_start_time(get_start_time(options));
+  if (!start_time) return start_time.error();
+  const MonotonicTime origin = *start_time;
   const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
   if (!plan) return plan.error();
 

@@ -16,7 +16,7 @@ inline constexpr Duration kObserverDelay = checker::MessageLedger::kRetention + 
 
 struct DistributedRunOptions {
   std::filesystem::path plan_directory;
-  double start_unix_time_s = 0;    // Run time 0.
+  double start_unix_time_s = 0;    // Run time 0, or 0 if standard input gives it.
   double connect_unix_time_s = 0;  // When a shard starts to connect its phones.
   // The HOST:PORT on which each shard's simulated core listens.
   std::vector<std::string> core_addresses;
@@ -26,8 +26,11 @@ struct DistributedRunOptions {
   cluster::SupervisorOptions supervisor;
 };
 
-// Reads the wall clock once, so a later step does not disturb the run.
-MonotonicTime to_monotonic_time(double unix_time_s);
+// Returns kNoDeadline if the options have no start time. Reads the wall clock once, so a later step
+// does not disturb the run.
+MonotonicTime get_start_time(const DistributedRunOptions& options);
+// Returns `start_time`, unless that is kNoDeadline: then waits for a time on standard input.
+Result<MonotonicTime> complete_start_time(MonotonicTime start_time);
 // The checker derives the conditions of P2 from the scenario, so it must describe this cluster.
 Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
                                          const std::filesystem::path& directory);

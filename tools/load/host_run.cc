@@ -58,8 +58,8 @@ Result<checker::RunRecord> run_host(const Scenario& scenario,
         "the scenario has isolate or limit_packet_rate, expected `sigedge-load observe` and faults "
         "that are injected from outside"};
   }
-  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
-  if (origin <= net::read_monotonic_time()) return Error{"--start-time has passed"};
+  const MonotonicTime start_time = get_start_time(options);
+  if (start_time <= net::read_monotonic_time()) return Error{"--start-time has passed"};
   const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
   if (!plan) return plan.error();
   const std::string& host_name = options.supervisor.host_name;
@@ -69,19 +69,22 @@ Result<checker::RunRecord> run_host(const Scenario& scenario,
   MachineMonitor machine(nodes->front()->address.ip, checker::get_bin_width(scenario.duration),
                          /*includes_generator=*/false);
   cluster::SupervisorOptions supervisor_options = options.supervisor;
-  supervisor_options.ready_timeout = origin - net::read_monotonic_time();
+  supervisor_options.ready_timeout =
+      std::min<Duration>(start_time - net::read_monotonic_time(), 1h);
   supervisor_options.is_cancelled = is_interrupted;
   cluster::Supervisor supervisor(*plan, supervisor_options);
   if (const Result<> started = supervisor.start_cluster(); !started) return started.error();
-  fmt::print(stderr, "{} nodes are ready at {:.1f} s\n", nodes->size(),
-             checker::to_seconds(net::read_monotonic_time() - origin));
+  fmt::print(stderr, "{} nodes are ready\n", nodes->size());
+  machine.set_processes(list_running_processes(supervisor));
+  const Result<MonotonicTime> completed_time = complete_start_time(start_time);
+  if (!completed_time) return completed_time.error();
+  const MonotonicTime origin = *completed_time;
 
   const Scenario host_scenario = select_host_events(scenario, *nodes);
   FaultInjector injector(host_scenario, supervisor, nullptr, nullptr);
   injector.set_origin(origin);
   NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/false,
                       list_running_processes(supervisor));
-  machine.set_processes(list_running_processes(supervisor));
   Result<> result = wait_until([&] { return net::read_monotonic_time() >= origin; });
   if (result) result = injector.save_disks();
   if (result) {

@@ -1,5 +1,7 @@
 #include "load/machine_monitor.h"
 
+#include <ifaddrs.h>
+#include <netdb.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +19,22 @@ using checker::MachineSample;
 bool is_loopback(const IpAddress& ip) {
   const std::string text = to_string(ip);
   return text.starts_with("127.") || text == "::1";
+}
+
+std::string find_interface_name(const IpAddress& ip) {
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    std::array<char, NI_MAXHOST> host{};
+    if (entry->ifa_addr != nullptr &&
+        getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), host.data(), host.size(), nullptr, 0,
+                    NI_NUMERICHOST) == 0 &&
+        to_string(ip) == host.data()) {
+      return entry->ifa_name;
+    }
+  }
+  return {};
 }
 
 // In the order of kCpuKindNames.
@@ -53,6 +71,7 @@ std::map<std::string, std::uint64_t> read_protocol_counters() {
 MachineMonitor::MachineMonitor(const IpAddress& ip, Duration sample_interval,
                                bool includes_generator)
     : is_loopback_(is_loopback(ip)),
+      interface_name_(is_loopback_ ? "lo" : find_interface_name(ip)),
       includes_generator_(includes_generator),
       started_at_(net::read_monotonic_time()),
       totals_(read_totals()),
@@ -102,17 +121,19 @@ MachineSample MachineMonitor::read_totals() const {
   std::ifstream file("/proc/thread-self/net/dev");
   for (std::string line; std::getline(file, line);) {
     const std::size_t colon_index = line.find(':');
-    if (colon_index == std::string::npos ||
-        line.substr(0, colon_index).ends_with(" lo") != is_loopback_) {
-      continue;
-    }
+    if (colon_index == std::string::npos) continue;
+    std::string name;
+    std::istringstream(line.substr(0, colon_index)) >> name;
+    if ((name == "lo") != is_loopback_) continue;
     std::istringstream words(line.substr(colon_index + 1));
     std::array<std::uint64_t, 12> columns{};
     for (std::uint64_t& column : columns) words >> column;
-    totals.received_packet_count += columns[1];
     totals.link_drop_count += columns[3];
-    totals.sent_packet_count += columns[9];
     send_drop_count += columns[11];
+    // A tunnel's packets also cross the interface below it, where they may be dropped too.
+    if (name != interface_name_) continue;
+    totals.received_packet_count += columns[1];
+    totals.sent_packet_count += columns[9];
   }
   if (!is_loopback_) {
     auto counters = read_protocol_counters();

@@ -28,6 +28,7 @@ class MachineMonitor {
   void read_thread_times(checker::MachineSample& sample);
 
   const bool is_loopback_;
+  const std::string interface_name_;
   const bool includes_generator_;
   const MonotonicTime started_at_;
   std::mutex processes_mutex_;

@@ -26,9 +26,10 @@ void add_distributed_options(CLI::App& command, CommandOptions& options) {
       .add_option("--dir", options.distributed.plan_directory, "This machine's copy of the plan")
       ->required();
   command
-      .add_option("--start-time", options.distributed.start_unix_time_s, "Time 0, in Unix seconds")
-      ->check(CLI::Range(1e9, 1e10))
-      ->required();
+      .add_option("--start-time", options.distributed.start_unix_time_s,
+                  "Time 0, in Unix seconds; by default, read from standard input when this machine "
+                  "is ready")
+      ->check(CLI::Range(1e9, 1e10));
   command.add_option("--output", options.output_path, "Write the record for `check` to this file")
       ->required();
 }

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/identifiers.h"
+
+namespace sigedge::proxy {
+
+// Measures for how long phones' datagrams queue on their way to a worker, by comparing the
+// timestamps of a flow's successive keepalives with their arrival times. Trunks do not show that
+// queue if the link serves each sender in turn (journal/1004-links-that-queue.md).
+//
+// The flows are a uniform sample, each counts once in an interval, and the result is the lower
+// quartile. So only three quarters of a worker's phones together can raise it.
+class KeepaliveDelayMeter {
+ public:
+  explicit KeepaliveDelayMeter(Duration keepalive_interval)
+      : keepalive_interval_(keepalive_interval), entries_(kEntryCount) {}
+
+  // `timestamp` is in milliseconds of the phone's clock. A quiet keepalive follows a reply, so
+  // unlike the others it does not wait for the phone's radio, and the two kinds are kept apart.
+  void add_keepalive(MonotonicTime now, const FlowId& flow_id, std::uint32_t timestamp,
+                     bool is_quiet);
+  // Returns the delay since the previous result, or nothing if too few keepalives have arrived.
+  std::optional<Duration> take_delay();
+
+ private:
+  static constexpr std::size_t kEntryCount = 8192;
+
+  struct Entry {
+    std::uint32_t tag = UINT32_MAX;  // Of the flows with its index, the lowest tag has the entry.
+    std::uint32_t min_offset_ms = 0;
+    MonotonicTime sampled_at;
+  };
+
+  const Duration keepalive_interval_;
+  std::vector<Entry> entries_;
+  std::vector<std::int32_t> delays_ms_;
+};
+
+}  // namespace sigedge::proxy
