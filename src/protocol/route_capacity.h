@@ -8,6 +8,7 @@ namespace sigedge {
 struct RouteCapacity {
   static constexpr std::uint16_t kDefaultWeight = 100;
   static constexpr std::uint8_t kFullShare = 255;
+  static constexpr std::uint16_t kUnlimitedRate = UINT16_MAX;
   // Of `admission`. A third route is admitted in at most 5 of 8 rounds, which keeps the fleet's
   // packet rate within the bound of P8, and admits every phone in one of two successive rounds.
   static constexpr int kAllSecondRoutes = 64;
@@ -20,6 +21,7 @@ struct RouteCapacity {
   // In units of 1 / kAllSecondRoutes. A phone with a draw in [0, 1) gets its n-th route there if
   // the draw is under admission + 2 - n, and keeps an open one if it is under admission + 3 - n.
   std::int8_t admission = kMaxAdmission;
+  std::uint16_t route_rate = kUnlimitedRate;  // New routes per second for which it has room.
 
   friend bool operator==(const RouteCapacity&, const RouteCapacity&) = default;
 };

@@ -41,9 +41,13 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
     const double level = 1.0 * candidate.admission / RouteCapacity::kAllSecondRoutes;
     if (is_preferred && !is_complete && has_zone(kept, candidate.zone_index)) return false;
     if (open_count + new_count == 0) return true;
-    if (open_count + new_count < required_count) return request.draw < level;
-    return is_preferred && (new_count == 0 || open_count < required_count) &&
-           request.draw < level - 1 - (is_complete ? kMoveHandicap : 0);
+    const bool is_required = open_count + new_count < required_count;
+    const bool is_drawn = is_required
+                              ? request.draw < level
+                              : is_preferred && (new_count == 0 || open_count < required_count) &&
+                                    request.draw < level - 1 - (is_complete ? kMoveHandicap : 0);
+    return is_drawn &&
+           (!request.try_admit_route || request.try_admit_route(candidate.proxy_id, is_required));
   };
 
   Candidates selected;

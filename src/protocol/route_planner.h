@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -26,6 +27,8 @@ struct RouteRequest {
   // Of the gateway that the phone will name. Messages use the first two routes, so that zone's is
   // the third, and the loss of one zone takes a copy or the gateway, never both.
   std::string_view gateway_zone;
+  // Has the last word on a new route that is not the phone's only one. Null admits all.
+  std::function<bool(ProxyId proxy_id, bool is_required)> try_admit_route;
 };
 
 struct RoutePlan {

@@ -25,9 +25,11 @@ constexpr double kFullUtilization = 0.88;
 constexpr double kHighUtilization = 0.94;
 constexpr double kMinShare = 0.25;
 
-// Per second: a change of admission shows in the packet rate at once.
-constexpr double kLevelGain = 0.3;
-constexpr double kLevelStep = 0.25;
+// A new route's packets beyond its first keepalive, and the part of the capacity that second
+// routes get in any case.
+constexpr double kPacketsPerRoute = 2.5;
+constexpr double kMinRouteUtilization = 0.01;
+constexpr double kLevelStep = 0.25;  // Per second.
 constexpr double kMinProbability = 1.0 / 16;
 constexpr double kMaxLevel =
     1 + 1.0 * RouteCapacity::kMaxAdmission / RouteCapacity::kAllSecondRoutes;
@@ -70,8 +72,7 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
     const double min_level = is_opening ? kMinProbability : 1;
     level_ = level_ > 2 ? 2 : std::max(level_ - kLevelStep, std::min(level_, min_level));
   } else if (!is_strained) {
-    level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0)
-                        : std::max(level_ + kLevelGain * (kTargetUtilization - utilization), 2.0);
+    level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0) : kMaxLevel;
   }
   level_ = std::min(level_, steady_utilization < kFullUtilization ? kMaxLevel : 2);
   const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay;
@@ -106,8 +107,14 @@ void CapacityController::update_share(double interval_count, double utilization,
 
 RouteCapacity CapacityController::get_capacity() const {
   const double admission = std::min(level_, 1.0) + std::max(std::min(level_, kMaxLevel) - 2, 0.0);
+  const double spare_rate =
+      std::max(kTargetUtilization * max_rate_ - steady_rate_, kMinRouteUtilization * max_rate_);
+  const double route_rate = max_rate_ == 0 ? RouteCapacity::kUnlimitedRate
+                                           : std::min<double>(spare_rate / kPacketsPerRoute,
+                                                              RouteCapacity::kUnlimitedRate);
   return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
-          static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes))};
+          static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes)),
+          static_cast<std::uint16_t>(std::ceil(route_rate))};
 }
 
 double CapacityController::get_handshake_probability() const {

@@ -93,6 +93,15 @@ void PeerMonitor::update_peers(MonotonicTime now) {
       std::make_shared<RoutePlanner>(membership_->apply_reports(lost_ids_, capacities_));
 }
 
+bool PeerMonitor::try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
+                                  bool is_required) {
+  const auto capacity = capacities_.find(proxy_id);
+  if (capacity == capacities_.end()) return true;
+  const std::size_t live_count = membership_->get_proxy_count() - count_lost_members();
+  return peers_[proxy_id].allowance.try_admit_route(now, capacity->second.route_rate,
+                                                    live_count * worker_count, is_required);
+}
+
 std::optional<ProxyId> PeerMonitor::find_proxy(ProxyTag tag) const {
   const auto peer = peers_.lower_bound(to_min_proxy_id(tag));
   if (peer == peers_.end() || to_proxy_tag(peer->first) != tag) return std::nullopt;

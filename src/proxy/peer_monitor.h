@@ -11,6 +11,7 @@
 #include "protocol/frames.h"
 #include "protocol/route_planner.h"
 #include "protocol/trunk_messages.h"
+#include "proxy/route_allowance.h"
 
 namespace sigedge::proxy {
 
@@ -29,6 +30,9 @@ class PeerMonitor {
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
   void update_peers(MonotonicTime now);
+  // Takes every live proxy to have `worker_count` workers that plan routes.
+  bool try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
+                       bool is_required);
 
   [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
     return route_planner_;
@@ -49,6 +53,7 @@ class PeerMonitor {
   struct Peer {
     std::size_t live_report_count = 0;
     MonotonicTime unreported_since = kNoDeadline;
+    RouteAllowance allowance;
   };
 
   const ProxyId own_id_;

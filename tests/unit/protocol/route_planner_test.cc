@@ -109,6 +109,25 @@ TEST_F(FleetPlanTest, ProxyAdmitsSecondRoutesBeforeThirdOnes) {
   EXPECT_EQ(count_phones(2), kPhoneCount);
 }
 
+TEST_F(FleetPlanTest, SaturatedProxiesEvictThirdRoutesThenSecondOnesButNoFirstOne) {
+  const auto run_round_at = [&](double admission) {
+    for (int index = 0; index < 9; ++index) {
+      capacities_[get_proxy_id(index)].admission =
+          static_cast<std::int8_t>(admission * RouteCapacity::kAllSecondRoutes);
+    }
+    EXPECT_EQ(run_rounds(1), 0);
+  };
+  run_round_at(1);
+  EXPECT_EQ(count_phones(3), kPhoneCount);
+  run_round_at(0.75);
+  EXPECT_NEAR(count_phones(2), kPhoneCount / 4.0, 200);
+  run_round_at(-0.25);
+  EXPECT_EQ(count_phones(3), 0);
+  EXPECT_NEAR(count_phones(1), kPhoneCount / 4.0, 200);
+  run_round_at(-1);
+  EXPECT_EQ(count_phones(1), kPhoneCount);
+}
+
 TEST_F(FleetPlanTest, RoutesFollowWeightsAndShares) {
   capacities_[get_proxy_id(0)].weight = 2 * RouteCapacity::kDefaultWeight;
   capacities_[get_proxy_id(1)].share = RouteCapacity::kFullShare / 2;

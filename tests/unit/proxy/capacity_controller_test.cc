@@ -10,6 +10,7 @@
 
 #include "protocol/frames.h"
 #include "protocol/route_planner.h"
+#include "proxy/route_allowance.h"
 #include "simulator/seeded_random.h"
 
 namespace sigedge::proxy {
@@ -31,6 +32,7 @@ class CapacityTest : public testing::Test {
     double packet_count = 0;
     double opening_packet_count = 0;
     int saturated_s = 0;
+    RouteAllowance allowance;
   };
   struct Phone {
     EndpointId endpoint;
@@ -77,8 +79,10 @@ class CapacityTest : public testing::Test {
         if (!proxy.controller) lost_ids.insert(proxy.id);
       }
       const RoutePlanner planner = membership_->apply_reports(lost_ids, capacities);
-      for (int index = time_s_ % kRoundS; index < kPhoneCount; index += kRoundS)
+      for (int index = time_s_ % kRoundS; index < kPhoneCount; index += kRoundS) {
+        now_ = MonotonicTime(1s * time_s_ + Duration(1s) * index / kPhoneCount);
         run_round(planner, phones_[index]);
+      }
       for (Proxy& proxy : proxies_) sample_load(proxy, kProxyCount - lost_ids.size());
     }
   }
@@ -101,8 +105,13 @@ class CapacityTest : public testing::Test {
     for (const ProxyId proxy_id : previous) has_reply |= send_packet(proxy_id);
     if (!has_reply) return;
     const RoutePlan plan = planner.plan_routes(
-        phone.endpoint,
-        {.open_ids = previous, .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS)});
+        phone.endpoint, {.open_ids = previous,
+                         .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS),
+                         .try_admit_route = [&](ProxyId proxy_id, bool is_required) {
+                           Proxy& proxy = *std::ranges::find(proxies_, proxy_id, &Proxy::id);
+                           return proxy.allowance.try_admit_route(
+                               now_, proxy.controller->get_capacity().route_rate, 1, is_required);
+                         }});
     phone.routes.clear();
     for (const ProxyId proxy_id : std::span(plan.proxy_ids).first(plan.route_count)) {
       const bool is_open = absl::c_linear_search(previous, proxy_id);
@@ -134,6 +143,7 @@ class CapacityTest : public testing::Test {
   std::optional<RoutePlanner> membership_;
   std::vector<Phone> phones_;
   int time_s_ = 0;
+  MonotonicTime now_;
 };
 
 TEST_F(CapacityTest, SlowLinksGiveUpRoutesAndThenRest) {
@@ -193,6 +203,35 @@ TEST(CapacityControllerTest, TakesALongQueueWithoutLossForSaturation) {
                             {.packet_count = 10'000, .segment_count = 100, .trunk_delay = delay});
     EXPECT_EQ(controller.get_max_packet_rate(), delay > 100ms ? 10'000 : 0);
   }
+}
+
+TEST(CapacityControllerTest, EvictsRoutesOnlyWhileKeepalivesQueue) {
+  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+  const auto add_sample = [&](Duration delay) {
+    controller.add_sample(1s, {.packet_count = 10'000, .keepalive_delay = delay});
+    return controller.get_capacity().admission;
+  };
+  EXPECT_EQ(add_sample(5s), RouteCapacity::kMaxAdmission) << "after a pause of the process";
+  EXPECT_EQ(add_sample(0s), RouteCapacity::kMaxAdmission);
+  add_sample(400ms);
+  EXPECT_EQ(add_sample(400ms), RouteCapacity::kAllSecondRoutes / 2);
+  add_sample(2s);
+  EXPECT_EQ(add_sample(2s), -RouteCapacity::kAllSecondRoutes);
+  for (int second = 0; second < 8; ++second) add_sample(0s);
+  EXPECT_EQ(add_sample(0s), RouteCapacity::kAllSecondRoutes);
+}
+
+TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesRequiredRoutesFirst) {
+  RouteAllowance allowance;
+  std::array<int, 2> admitted_counts{};
+  for (MonotonicTime now{1h}; now < MonotonicTime(1h + 100s); now += 1ms) {
+    for (const bool is_required : {false, true}) {
+      admitted_counts[is_required ? 1 : 0] +=
+          allowance.try_admit_route(now, 1000, 20, is_required) ? 1 : 0;
+    }
+  }
+  EXPECT_LT(admitted_counts[0], 25);
+  EXPECT_NEAR(admitted_counts[1], 5000, 25);
 }
 
 TEST(CapacityControllerTest, HandshakeStormClosesThirdRoutesThenHandshakesAndKeepsTheShare) {
