@@ -38,6 +38,7 @@ constexpr double kMaxLevel =
 // short disturbance is soon forgotten, and a slow link is seldom tried.
 constexpr double kMemoryFactor = 100;
 constexpr double kMaxMemoryS = 3600;
+constexpr double kMaxEstimateDecay = 0.9;  // In one sample.
 
 }  // namespace
 
@@ -59,7 +60,8 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
   // A pause of the process is one sample, and must not count for its whole length.
   const double step_s = std::min(elapsed_s, 2.0);
-  if (is_saturated) max_rate_ = std::max(rate_, rate);
+  // The link may have been idle in the part of a sample after its queue drained.
+  if (is_saturated) max_rate_ = std::max({rate_, rate, kMaxEstimateDecay * max_rate_});
   update_estimate(step_s, is_saturated);
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
