@@ -44,7 +44,7 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
 
 // One proxy whose clock has frozen would make this phone date its messages in the past. A large
 // step back therefore needs all answering proxies, of which a single one must have restarted, or
-// an interval in which every reply has been behind.
+// a round in which every reply has been behind. Two rounds' replies are under an interval apart.
 bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
     return route.is_clock_behind && route.path.was_contacted() && route.path.timeout_count == 0;
@@ -55,7 +55,7 @@ bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   });
   return (!has_other_source && (behind_count >= 2 || has_resynced_)) ||
          now - behind_since_ >=
-             std::max(paths_.get_interval().get_max_interval(), kMinClockStepDelay);
+             std::max(paths_.get_interval().get_max_interval() * 7 / 8, kMinClockStepDelay);
 }
 
 }  // namespace sigedge::client

@@ -260,6 +260,15 @@ TEST_F(ClientTest, StepsItsClockBackWhenItsOnlyProxyHasRestarted) {
   EXPECT_EQ(measure_clock_error(), -240s);
 }
 
+TEST_F(ClientTest, StepsItsClockBackAtTheSecondRoundOfItsOnlyProxy) {
+  listed_indexes = {0};
+  connect_phone();
+  run_for(40s);
+  proxies[0].clock_error = -240s;
+  run_for(60s);
+  EXPECT_EQ(measure_clock_error(), -240s);
+}
+
 TEST_F(ClientTest, IgnoresOneProxyWhoseClockIsBehind) {
   connect_phone();
   proxies[1].clock_error = -240s;
