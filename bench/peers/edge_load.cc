@@ -13,15 +13,17 @@
 #include <list>
 #include <random>
 
+#include "load/tls_phone.h"
 #include "net/loop_thread.h"
 #include "net/udp.h"
 #include "service/node_config.h"
 #include "sip/response.h"
 #include "sip/stream_framer.h"
-#include "tls_phone.h"
 
 namespace sigedge {
 namespace {
+
+using load::TlsPhone;
 
 // RFC 5626 section 4.4.1.
 constexpr std::string_view kPing = "\r\n\r\n";
@@ -49,8 +51,8 @@ struct Phase {
 struct Config {
   SocketAddress edge_address;
   SocketAddress core_address;
-  SocketAddress downlink_address;                // For the core's datagrams.
-  std::shared_ptr<net::TlsContext> tls_context;  // Null for udp_echo, which takes only keepalives.
+  SocketAddress downlink_address;      // For the core's datagrams.
+  load::TlsClientContext tls_context;  // Null for udp_echo, which takes only keepalives.
   std::size_t connection_count = 0;
   std::size_t thread_count = 0;
 };
@@ -181,10 +183,12 @@ class LoadWorker {
           address, number)));
     };
     phone.connection.emplace(
-        loop_, *config_.tls_context, config_.edge_address,
-        IpAddress::from_ipv4({127, 2, static_cast<std::uint8_t>(source_index >> 7),
-                              static_cast<std::uint8_t>(1 + source_index % 128)}),
-        ticket,
+        loop_, *config_.tls_context,
+        TlsPhone::Options{
+            config_.edge_address,
+            IpAddress::from_ipv4({127, 2, static_cast<std::uint8_t>(source_index >> 7),
+                                  static_cast<std::uint8_t>(1 + source_index % 128)}),
+            ticket},
         TlsPhone::Callbacks{send_register,
                             [this, &phone](std::string_view text) { handle_downlink(phone, text); },
                             exit_with_error});
@@ -372,10 +376,11 @@ Config load_config(const std::string& path) {
     }
   }));
   if (!tls_files) return config;
-  config.tls_context = get_value_or_exit(net::TlsContext::load(*tls_files));
-  SSL_CTX_set_cert_verify_callback(
-      net::TlsSession::get_native_context(*config.tls_context),
-      [](X509_STORE_CTX* /*store*/, void* /*argument*/) { return 1; }, nullptr);
+  const auto credentials = get_value_or_exit(net::TlsContext::load(*tls_files));
+  config.tls_context = load::make_tls_client_context(*credentials);
+  SSL_CTX_use_certificate(
+      config.tls_context.get(),
+      SSL_CTX_get0_certificate(net::TlsSession::get_native_context(*credentials)));
   return config;
 }
 

@@ -28,17 +28,15 @@ bool affects_message(const std::vector<Interval>& intervals, RunTime time,
 }  // namespace
 
 bool Fault::stops_service() const {
-  if (node.role == Role::kProxy) return (lost_peers & (kPhonePeers | kCorePeers)) != 0;
+  if (node.role == Role::kProxy || node.role == Role::kListener) {
+    return (lost_peers & (kPhonePeers | kCorePeers)) != 0;
+  }
   if (node.role == Role::kGateway) return (lost_peers & kCorePeers) != 0;
   return lost_peers == kAllPeers;
 }
 
 FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults)
     : topology_(topology), faults_(std::move(faults)) {
-  const auto find_outages = [&](Role role) {
-    return find_intervals(
-        [&](RunTime time) { return are_all_faulty(role, time, &Fault::stops_service); });
-  };
   gateway_outages_ = find_outages(Role::kGateway);
   proxy_outages_ = find_outages(Role::kProxy);
   store_outages_ = find_intervals([&](RunTime time) { return lacks_replica(time); });
@@ -82,6 +80,11 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
     }
   }
   std::ranges::sort(handshake_outages_, {}, &Interval::start);
+}
+
+std::vector<Interval> FaultTimeline::find_outages(Role role) const {
+  return find_intervals(
+      [&](RunTime time) { return are_all_faulty(role, time, &Fault::stops_service); });
 }
 
 bool FaultTimeline::has_failure(const NodeId& node, const Interval& interval) const {

@@ -63,7 +63,7 @@ struct Fault {
 };
 
 struct Topology {
-  EnumArray<std::size_t, Role::kControl> node_counts;  // Including the nodes that are added later.
+  EnumArray<std::size_t, Role::kListener> node_counts;  // Including the nodes that are added later.
   std::size_t zone_count = 3;
   bool has_gateways_in_zones = false;
   int route_count = kRouteCount;  // Of each phone.
@@ -103,6 +103,12 @@ class FaultTimeline {
   // `faults` must be ordered by their start.
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
+  [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }
+  [[nodiscard]] const std::vector<Interval>& get_gateway_outages() const {
+    return gateway_outages_;
+  }
+  // Returns the intervals in which no node of `role` serves.
+  [[nodiscard]] std::vector<Interval> find_outages(Role role) const;
   [[nodiscard]] bool has_failure(const NodeId& node, const Interval& interval) const;
   // Returns whether a fault explains two deliveries of one message within `interval`. A partial cut
   // and the recovery from an overload explain only a phone's retransmission.

@@ -241,6 +241,19 @@ std::string format_json_report(const RunDescription& description, const RunResul
                               {"ring_delay_ms", make_delay_object(calls.ring_delay)},
                               {"voicemail_delay_ms", make_delay_object(calls.voicemail_delay)}};
   }
+  if (const std::optional<ListenerStatistics>& phones = record.listener_phones) {
+    Json& object =
+        report["listener_phones"] = {{"count", phones->phone_count},
+                                     {"requests", phones->request_count},
+                                     {"failed", phones->failed_count},
+                                     {"exempt", phones->exempt_count},
+                                     {"copies", phones->copy_count},
+                                     {"response_ms", make_delay_object(phones->response_delay)},
+                                     {"reconnect_ms", make_delay_object(phones->reconnect_time)}};
+    for (const auto& [status_code, count] : phones->counts_by_status) {
+      object["statuses"][std::to_string(status_code)] = count;
+    }
+  }
   report["events"] = make_event_array(description, record);
   report["time_series"] = make_time_series(record);
   report["phases"] = make_phase_array(description, record);

@@ -74,6 +74,18 @@ void append_call_rows(const RunRecord& record, std::vector<SummaryRow>& rows) {
   }
 }
 
+void append_listener_rows(const ListenerStatistics& phones, std::vector<SummaryRow>& rows) {
+  std::string text = fmt::format("{}; {} requests, {} failed, {} exempt, {} copies",
+                                 phones.phone_count, phones.request_count, phones.failed_count,
+                                 phones.exempt_count, phones.copy_count);
+  for (const auto& [status_code, count] : phones.counts_by_status) {
+    if (status_code != 200) text += fmt::format("; {} with status {}", count, status_code);
+  }
+  rows.push_back({"listener phones", text});
+  rows.push_back({"  response", describe_delays(phones.response_delay)});
+  rows.push_back({"  reconnection", describe_delays(phones.reconnect_time)});
+}
+
 void append_takeover_rows(const RunDescription& description, const RunRecord& record,
                           std::vector<SummaryRow>& rows) {
   for (const auto& [event_index, samples] : record.takeover_by_event) {
@@ -181,6 +193,7 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
   append_takeover_rows(description, record, rows);
   append_route_rows(result, rows);
   append_call_rows(record, rows);
+  if (record.listener_phones) append_listener_rows(*record.listener_phones, rows);
   if (result.goodput.overload > 0) {
     rows.push_back(
         {"handshake goodput", fmt::format("{:.0f}/s under overload, {:.0f}/s at peak",

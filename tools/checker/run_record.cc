@@ -136,6 +136,7 @@ void RunRecord::merge_from(RunRecord other) {
     }
   }
   for (const auto& [group, calls] : other.calls_by_group) calls_by_group[group].merge_from(calls);
+  if (other.listener_phones) listener_phones = std::move(other.listener_phones);
   merge_bins(bins, other.bins);
   final_routes.merge_from(other.final_routes);
   merge_bins(packets_by_second, other.packets_by_second);

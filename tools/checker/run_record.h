@@ -14,6 +14,7 @@
 #include "checker/fingerprints.h"
 #include "checker/histogram.h"
 #include "checker/incident_sample.h"
+#include "checker/listener_statistics.h"
 #include "checker/machine_record.h"
 #include "checker/packet_rate.h"
 #include "checker/route_census.h"
@@ -199,8 +200,9 @@ struct RunRecord {
   Histogram fault_free_added_delay;  // Of the messages that no fault or recovery overlapped.
   Histogram generator_lag;
   std::map<std::size_t, TakeoverSamples> takeover_by_event;
-  // Only a local run has calls, so they are not encoded.
+  // Only a local run has these two, so they are not encoded.
   std::map<std::string, CallStatistics> calls_by_group;
+  std::optional<ListenerStatistics> listener_phones;  // Of one thread.
   std::vector<TimeBin> bins;
   RouteCensus final_routes;
   std::vector<PacketCounts> packets_by_second;

@@ -6,6 +6,7 @@
 
 #include "base/rate_limiter.h"
 #include "checker/message_ledger.h"
+#include "load/listener_core.h"
 #include "load/shard_link.h"
 #include "net/loop_thread.h"
 #include "sip/response.h"
@@ -31,10 +32,12 @@ bool has_sender_identity(const sip::Message& request) {
 
 class CoreReceiver::Thread {
  public:
-  Thread(const GeneratorContext& context, ReceiptCallback on_receipts)
+  Thread(const GeneratorContext& context, ReceiptCallback on_receipts,
+         ListenerCallback on_listener_message)
       : context_(context),
         shard_(context.shard),
         on_receipts_(std::move(on_receipts)),
+        on_listener_message_(std::move(on_listener_message)),
         receipts_by_thread_(context.scenario.generator.phone_thread_count),
         shard_links_(shard_.get_count()) {
     loop_thread_.run_and_wait([&] {
@@ -146,6 +149,14 @@ class CoreReceiver::Thread {
   }
 
   void handle_message(Connection& connection, const sip::Message& message) {
+    if (context_.scenario.listener_phones &&
+        find_message_tag(message.text).value_or(MessageTag()).lane_index ==
+            MessageTag::kListenerLaneIndex) {
+      on_listener_message_(message.text);
+      if (message.is_valid() && message.is_request())
+        connection.stream->write(answer_listener_request(message));
+      return;
+    }
     if (message.is_valid() && !message.is_request()) return;
     if (message.is_valid() && message.method == "OPTIONS") {
       record_preference(connection.source_ip, message);
@@ -186,6 +197,7 @@ class CoreReceiver::Thread {
   const GeneratorContext& context_;
   const ShardLayout& shard_;
   ReceiptCallback on_receipts_;
+  ListenerCallback on_listener_message_;
   net::LoopThread loop_thread_{"load-core"};
   net::EventLoop& loop_ = loop_thread_.get_loop();
   std::vector<std::vector<Receipt>> receipts_by_thread_;
@@ -200,9 +212,10 @@ class CoreReceiver::Thread {
 };
 
 CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor listening_socket,
-                           const ReceiptCallback& on_receipts) {
+                           const ReceiptCallback& on_receipts,
+                           const ListenerCallback& on_listener_message) {
   for (std::size_t index = 0; index < context.scenario.generator.core_thread_count; ++index) {
-    threads_.push_back(std::make_unique<Thread>(context, on_receipts));
+    threads_.push_back(std::make_unique<Thread>(context, on_receipts, on_listener_message));
   }
   const auto distribute_connection = [this](net::FileDescriptor socket,
                                             const SocketAddress& source) {

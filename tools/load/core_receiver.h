@@ -19,10 +19,12 @@ class CoreReceiver {
  public:
   // Invoked on the receiver's threads.
   using ReceiptCallback = std::function<void(std::size_t thread_index, std::vector<Receipt>)>;
+  // The same, for a message of a listener's phone. The receiver answers it if it is a request.
+  using ListenerCallback = std::function<void(std::string_view text)>;
 
   // `context` must outlive the receiver.
   CoreReceiver(const GeneratorContext& context, net::FileDescriptor listening_socket,
-               const ReceiptCallback& on_receipts);
+               const ReceiptCallback& on_receipts, const ListenerCallback& on_listener_message);
   ~CoreReceiver();
 
   // Reads at most `rate_per_s` messages per second for `duration`.

@@ -83,6 +83,9 @@ Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
 
 Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& options) {
   if (scenario.calls) return Error{"the scenario has calls, expected `sigedge-load run` for it"};
+  if (scenario.listener_phones) {
+    return Error{"the scenario has listener_phones, expected `sigedge-load run` for it"};
+  }
   const Result<ShardLayout> shards = make_shard_layout(options);
   if (!shards) return shards.error();
   const std::vector<SocketAddress>& cores = shards->core_addresses;

@@ -19,7 +19,13 @@ Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
     thread.loop_thread.get_loop().post(
         [&thread, receipts = std::move(receipts)] { thread.runner->handle_receipts(receipts); });
   };
-  generator->core_.emplace(generator->context_, std::move(core_socket), post_receipts);
+  std::optional<ListenerLane>& listener_lane = generator->listener_lane_;
+  if (generator->context_.scenario.listener_phones) listener_lane.emplace(generator->context_);
+  const auto post_listener_message = [&listener_lane](std::string_view text) {
+    listener_lane->handle_core_message(text);
+  };
+  generator->core_.emplace(generator->context_, std::move(core_socket), post_receipts,
+                           post_listener_message);
   return generator;
 }
 
@@ -34,29 +40,28 @@ Generator::~Generator() { stop_threads(); }
 
 std::size_t Generator::get_phone_count() const {
   const Lane shard{context_.shard.index, context_.shard.get_count()};
-  return shard.get_share(context_.scenario.phones.count);
+  return shard.get_share(context_.scenario.phones.count) +
+         (listener_lane_ ? listener_lane_->get_phone_count() : 0);
 }
 
 Progress Generator::read_progress() const {
   Progress total;
   for (const PhoneThread& thread : phone_threads_) {
     const std::scoped_lock lock(thread.progress_mutex);
-    total.ready_phone_count += thread.progress.ready_phone_count;
-    total.complete_phone_count += thread.progress.complete_phone_count;
-    total.in_flight_count += thread.progress.in_flight_count;
-    total.has_pending_arrivals |= thread.progress.has_pending_arrivals;
-    total.max_lag = std::max(total.max_lag, thread.progress.max_lag);
-    checker::add_counters(total.counters, thread.progress.counters);
+    total.merge_from(thread.progress);
   }
+  if (listener_lane_) total.merge_from(listener_lane_->read_progress());
   return total;
 }
 
 void Generator::start_run(MonotonicTime origin) {
   post_to_lanes([=](LaneRunner& runner) { runner.start_run(origin); });
+  if (listener_lane_) listener_lane_->start_run(origin);
 }
 
 void Generator::apply_event(std::size_t event_index, RunTime time) {
   const Event& event = context_.scenario.events[event_index];
+  if (event.targets_listeners()) return listener_lane_->apply_event(event, time);
   if (event.action == Action::kLimitCoreRate) core_->limit_rate(event.rate_per_s, event.duration);
   post_to_lanes([&event, time](LaneRunner& runner) { runner.apply_event(event, time); });
 }
@@ -70,12 +75,14 @@ void Generator::handle_proxy_failure(std::size_t event_index, RunTime time,
 void Generator::set_timeline(const checker::FaultTimeline& timeline) {
   const auto shared_timeline = std::make_shared<const checker::FaultTimeline>(timeline);
   post_to_lanes([=](LaneRunner& runner) { runner.set_timeline(shared_timeline); });
+  if (listener_lane_) listener_lane_->set_timeline(shared_timeline);
 }
 
 checker::RunRecord Generator::finish_run(RunTime listed_at) {
   checker::RunRecord record(context_.scenario.duration);
   record.forwarding_failure_count = core_->finish_run();
   stop_threads();
+  if (listener_lane_) record.merge_from(listener_lane_->finish_run());
   record.shard_count = context_.shard.get_count();
   record.shard_indexes = {context_.shard.index};
   // Judging and freeing a million phones takes about a second.

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "load/lane_runner.h"
+#include "load/listener_lane.h"
 
 namespace sigedge::load {
 
@@ -49,6 +50,7 @@ class Generator {
   const GeneratorContext context_;
   HandshakePool handshake_pool_;
   std::vector<PhoneThread> phone_threads_;
+  std::optional<ListenerLane> listener_lane_;
   std::optional<CoreReceiver> core_;
 };
 

@@ -52,6 +52,7 @@ std::ptrdiff_t count_available_descriptors(const Scenario& scenario) {
     if (event.action == Action::kStallConnections || event.action == Action::kStreamReplay)
       reserved_count += event.count;
   }
+  if (scenario.listener_phones) reserved_count += scenario.listener_phones->count;
   return std::max<std::ptrdiff_t>(sysconf(_SC_OPEN_MAX) - reserved_count, 0);
 }
 
@@ -106,6 +107,7 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
 
   for (const cluster::Node& node : plan.nodes) {
     if (node.role == Role::kGateway) context.gateway_addresses.push_back(node.address);
+    if (node.role == Role::kListener) context.listeners.push_back(node);
     if (node.role != Role::kProxy) continue;
     context.proxy_addresses.push_back(node.address);
     context.proxy_indexes[node.address] = node.index;

@@ -44,6 +44,7 @@ struct GeneratorContext {
   // By node index, including the nodes that are added later.
   std::vector<SocketAddress> proxy_addresses;
   std::vector<SocketAddress> gateway_addresses;
+  std::vector<cluster::Node> listeners;
   // By gateway index, according to its probes. It is kNoDeadline before any states a preference.
   std::unique_ptr<std::vector<std::atomic<MonotonicTime>>> gateway_preference_ends;
   absl::flat_hash_map<SocketAddress, std::uint16_t> proxy_indexes;

@@ -5,18 +5,10 @@
 #include "load/call_lane.h"
 #include "load/floods.h"
 #include "load/phone_faults.h"
+#include "load/progress.h"
 #include "load/traffic_source.h"
 
 namespace sigedge::load {
-
-struct Progress {
-  std::size_t ready_phone_count = 0;
-  std::size_t complete_phone_count = 0;  // Those that have had all of their routes.
-  std::size_t in_flight_count = 0;
-  bool has_pending_arrivals = false;
-  Duration max_lag{};
-  checker::Counters counters;
-};
 
 // Runs one lane's share of a scenario on one event loop. Lanes share no mutable state. The rules in
 // net/event_loop.h apply.

@@ -13,6 +13,7 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.proxies = make_role_options(Role::kProxy, settings.proxy_worker_count);
   options.stores = make_role_options(Role::kStore, settings.store_worker_count);
   options.gateways = make_role_options(Role::kGateway, settings.gateway_worker_count);
+  options.listeners = make_role_options(Role::kListener, settings.listener_worker_count);
   options.control_count = options.zone_count = scenario.topology.zone_count;
   options.core_addresses = {to_string(core_address)};
   options.core_transport = Transport::kTcp;
@@ -24,6 +25,9 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
     options.overrides.emplace_back("proxy.flow.routes_per_phone=2");
   if (settings.has_segmentation_offload) {
     options.overrides.emplace_back("proxy.worker.segmentation_offload=true");
+  }
+  if (scenario.listener_phones && scenario.listener_phones->password_probability > 0) {
+    options.overrides.emplace_back("listener.client_authentication=\"core\"");
   }
   options.overrides.insert(options.overrides.end(), settings.overrides.begin(),
                            settings.overrides.end());

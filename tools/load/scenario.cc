@@ -43,6 +43,9 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   counts[Role::kProxy] = table["proxies"].read_integer<std::size_t>(1, kMaxNodeCount);
   counts[Role::kStore] = table["stores"].read_integer<std::size_t>(3, kMaxNodeCount, 3);
   counts[Role::kGateway] = table["gateways"].read_integer<std::size_t>(1, kMaxNodeCount, 1);
+  counts[Role::kListener] = scenario.listener_phones
+                                ? table["listeners"].read_integer<std::size_t>(1, kMaxNodeCount)
+                                : table["listeners"].read_integer<std::size_t>(0, kMaxNodeCount, 0);
   counts[Role::kControl] = topology.zone_count;
 
   ClusterSettings& cluster = scenario.cluster;
@@ -50,6 +53,7 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   read_thread_count(table["proxy_workers"], cluster.proxy_worker_count);
   read_thread_count(table["store_workers"], cluster.store_worker_count);
   read_thread_count(table["gateway_workers"], cluster.gateway_worker_count);
+  read_thread_count(table["listener_workers"], cluster.listener_worker_count);
   read_thread_count(table["handshake_threads"], cluster.handshake_thread_count);
   cluster.flow_lifetime = read_optional_duration(table["flow_lifetime_s"]);
   cluster.has_segmentation_offload = table["segmentation_offload"].read_boolean(false);
@@ -57,7 +61,8 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
     const std::string& text = cluster.overrides.emplace_back(value.read_string());
     // The generator groups datagrams by proxy worker, so it must know their number.
     if (text.find(".workers") != std::string::npos) {
-      value.reject("another key; use proxy_workers, gateway_workers or store_workers");
+      value.reject(
+          "another key; use proxy_workers, gateway_workers, listener_workers or store_workers");
     }
   }
 }
@@ -177,6 +182,16 @@ bool Scenario::has_action(Action action) const {
   return absl::c_any_of(events, [&](const Event& event) { return event.action == action; });
 }
 
+std::size_t Scenario::count_flooding_listener_phones() const {
+  std::size_t count = 0;
+  for (const Event& event : events) {
+    if (event.action == Action::kMessageFlood && event.targets_listeners()) {
+      count = std::max(count, event.count);
+    }
+  }
+  return count;
+}
+
 Result<Scenario> load_scenario(const std::string& path, bool uses_default_keepalive) {
   const Result<std::string> text = net::read_text_file(path);
   if (!text) return text.error();
@@ -194,6 +209,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
         run["max_generator_lag_ms"].read_duration(1ms, 1s, scenario.max_generator_lag);
     scenario.assumed_capacity_per_s = run["assumed_capacity_per_s"].read_number(1, kMaxRatePerS, 0);
     scenario.records_all_messages = run["record_messages"].read_boolean(false);
+    scenario.listener_phones = read_listener_phone_settings(root);
     read_cluster_settings(root["cluster"], scenario);
     read_phone_settings(root["phones"], scenario);
     read_traffic_settings(root["traffic"], scenario);
@@ -221,7 +237,8 @@ checker::RunDescription describe_scenario(const Scenario& scenario) {
     description.events.push_back(
         {describe_event(event),
          {event.time, event.time + event.duration},
-         event.action == Action::kHandshakeFlood || event.action == Action::kReconnect,
+         (event.action == Action::kHandshakeFlood || event.action == Action::kReconnect) &&
+             !event.targets_listeners(),
          event.is_node_action()});
     description.may_repeat_writes |=
         event.action == Action::kPause || event.action == Action::kIsolate ||

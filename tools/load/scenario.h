@@ -4,6 +4,7 @@
 #include "checker/fault_timeline.h"
 #include "checker/run_result.h"
 #include "load/call_settings.h"
+#include "load/listener_settings.h"
 
 namespace sigedge::load {
 
@@ -12,7 +13,7 @@ using checker::RunTime;
 using cluster::Role;
 
 inline constexpr std::array kNodeRoles = {Role::kProxy, Role::kStore, Role::kGateway,
-                                          Role::kControl};
+                                          Role::kControl, Role::kListener};
 
 // The actions on nodes come first, up to kAdd.
 enum class Action : std::uint8_t {
@@ -79,6 +80,8 @@ struct Event {
   bool is_overload = false;  // The checker takes `nodes` to be overloaded for `duration`.
 
   [[nodiscard]] bool is_node_action() const { return action <= Action::kAdd; }
+  // For an action that is not a node action.
+  [[nodiscard]] bool targets_listeners() const { return target.starts_with("listener:"); }
   [[nodiscard]] bool loses_disk() const {
     return action == Action::kWipeRestart || action == Action::kRollbackRestart;
   }
@@ -89,10 +92,11 @@ enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };
 
 struct ClusterSettings {
   // At time 0. Scenario::topology also counts the nodes that are added later.
-  checker::EnumArray<std::size_t, Role::kControl> initial_node_counts;
+  checker::EnumArray<std::size_t, Role::kListener> initial_node_counts;
   std::size_t proxy_worker_count = 1;
   std::size_t store_worker_count = 1;
   std::size_t gateway_worker_count = 1;
+  std::size_t listener_worker_count = 1;
   std::size_t handshake_thread_count = 1;
   std::optional<Duration> flow_lifetime;
   bool has_segmentation_offload = false;
@@ -159,11 +163,14 @@ struct Scenario {
   PhoneSettings phones;
   TrafficSettings traffic;
   std::optional<CallSettings> calls;
+  std::optional<ListenerPhoneSettings> listener_phones;
   GeneratorSettings generator;
   std::vector<Event> events;  // Ordered by time.
   checker::Expectations expectations;
 
   [[nodiscard]] bool has_action(Action action) const;
+  // They come on top of listener_phones->count.
+  [[nodiscard]] std::size_t count_flooding_listener_phones() const;
 };
 
 // `uses_default_keepalive` replaces the file's keepalive interval and NAT timeouts by the defaults.

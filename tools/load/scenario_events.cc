@@ -87,7 +87,7 @@ void read_role_target(const ConfigValue& value, Role role, const checker::Topolo
 }
 
 void add_new_node(std::string_view target, checker::Topology& topology) {
-  for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway}) {
+  for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway, Role::kListener}) {
     std::size_t& node_count = topology.node_counts[role];
     if (target == cluster::make_node_name(role, node_count)) ++node_count;
   }
@@ -109,6 +109,21 @@ void read_peers(const ConfigValue& value, const Scenario& scenario, Event& event
   }
 }
 
+// Reads an event of the listeners' phones, or a flood of the listeners.
+void read_listener_event(const ConfigValue& table, const Scenario& scenario, Event& event) {
+  read_role_target(table["target"], Role::kListener, scenario.topology, event);
+  if (!scenario.listener_phones) table["target"].reject("a proxy, without [listener_phones]");
+  const bool is_reconnect = event.action == Action::kReconnect;
+  event.duration = is_reconnect ? table["duration_s"].read_duration(0s, 24h, 0s)
+                                : table["duration_s"].read_duration(1ms, 24h);
+  if (event.action != Action::kHandshakeFlood) {
+    event.count = table["count"].read_integer<std::size_t>(1, 1'000'000);
+  }
+  if (!is_reconnect && event.action != Action::kStallConnections) {
+    event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+  }
+}
+
 Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
   Event event{.time = time, .action = table["action"].read_enum(kActionNames)};
   checker::Topology& topology = scenario.topology;
@@ -117,6 +132,13 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
     event.count = table["count"].read_integer<std::size_t>(1, scenario.phones.count);
   };
 
+  constexpr std::array kListenerActions = {Action::kReconnect, Action::kHandshakeFlood,
+                                           Action::kStallConnections, Action::kMessageFlood};
+  if (absl::c_linear_search(kListenerActions, event.action) &&
+      table["target"].read_string("").starts_with("listener:")) {
+    read_listener_event(table, scenario, event);
+    return event;
+  }
   if (event.action == Action::kAdd) add_new_node(table["target"].read_string(), topology);
   switch (event.action) {
     case Action::kIsolate:
@@ -166,6 +188,7 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       if (!scenario.calls) table["action"].reject("an action that needs no [calls] table");
       [[fallthrough]];
     case Action::kReconnect:
+      if (table["target"].is_present()) table["target"].reject("none, or listeners");
       event.duration = table["duration_s"].read_duration(0s, 24h, 0s);
       [[fallthrough]];
     case Action::kRebind:
@@ -194,6 +217,7 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       [[fallthrough]];
     case Action::kFragmentFlood:
     case Action::kMessageFlood:
+      if (table["target"].is_present()) table["target"].reject("none, or listeners");
       read_phone_count();
       [[fallthrough]];
     case Action::kLimitCoreRate:
@@ -277,7 +301,7 @@ std::map<NodeId, checker::PeerMask> list_lost_peers(const Event& event,
     };
     checker::PeerMask& peers = lost_peers[node];
     if (node.role == Role::kProxy && has_all(Role::kStore)) peers |= checker::kStorePeers;
-    if ((node.role == Role::kProxy && has_all(Role::kGateway)) ||
+    if (((node.role == Role::kProxy || node.role == Role::kListener) && has_all(Role::kGateway)) ||
         (node.role == Role::kGateway && has_all(Role::kProxy))) {
       peers |= checker::kCorePeers;
     }

@@ -27,6 +27,7 @@ fmt::memory_buffer format_headers(const MessageEnvelope& envelope) {
   if (!envelope.route_uri.empty()) {
     fmt::format_to(fmt::appender(headers), FMT_COMPILE("Route: <{}>\r\n"), envelope.route_uri);
   }
+  headers.append(envelope.extra_headers);
   fmt::format_to(fmt::appender(headers),
                  FMT_COMPILE("Max-Forwards: 70\r\n"
                              "From: <{}>;tag=1\r\n"
@@ -65,6 +66,10 @@ Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_siz
   }
   message.resize(headers.size() + body_size);
   return message;
+}
+
+std::string format_message_tag(const MessageTag& tag) {
+  return fmt::format("{:016x}", pack_tag(tag));
 }
 
 std::optional<MessageTag> find_message_tag(std::string_view text) {

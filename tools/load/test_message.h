@@ -13,6 +13,9 @@ namespace sigedge::load {
 struct MessageTag {
   // Messages from this index on belong to floods, and are in no ledger.
   static constexpr checker::MessageIndex kFirstFloodIndex = checker::MessageIndex{1} << 39;
+  // Of a request that a listener must not forward.
+  static constexpr checker::MessageIndex kUnauthorizedIndex = 2 * kFirstFloodIndex - 1;
+  static constexpr std::uint32_t kListenerLaneIndex = (1 << 24) - 1;
 
   std::uint32_t lane_index = 0;
   checker::MessageIndex message_index = 0;
@@ -25,13 +28,16 @@ struct MessageTag {
 struct MessageEnvelope {
   MessageTag tag;
   std::string_view sender_uri;
-  std::string_view sent_by;    // The host and port in the Via header.
-  std::string_view route_uri;  // Empty for no Route header.
+  std::string_view sent_by;        // The host and port in the Via header.
+  std::string_view route_uri;      // Empty for no Route header.
+  std::string_view extra_headers;  // Each ends with CRLF.
 };
 
 // The result has `message_size` bytes, or more if the headers and a body of 8 bytes need more.
 Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_size);
 
+// Returns the Call-ID of a message with `tag`.
+std::string format_message_tag(const MessageTag& tag);
 // Finds the tag in a request, in its first fragment, or in a response to it.
 std::optional<MessageTag> find_message_tag(std::string_view text);
 // Returns nothing unless `message` is a failure response to a test message.

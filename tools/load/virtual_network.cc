@@ -67,12 +67,12 @@ Result<net::FileDescriptor> create_thread_namespace() {
   return make_error("cannot create a network namespace: {}", net::describe_errno(errno));
 }
 
-// For a proxy, the gateways stand for the core.
+// For a proxy or a listener, the gateways stand for the core.
 bool is_selected_peer(std::optional<Role> role, Role peer_role, checker::PeerMask peers) {
   return peers == checker::kAllPeers ||
          (peer_role == Role::kStore && (peers & checker::kStorePeers) != 0) ||
          (peer_role == Role::kControl && (peers & checker::kControlPeers) != 0) ||
-         (peer_role == Role::kGateway && role == Role::kProxy &&
+         (peer_role == Role::kGateway && (role == Role::kProxy || role == Role::kListener) &&
           (peers & checker::kCorePeers) != 0);
 }
 

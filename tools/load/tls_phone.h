@@ -5,12 +5,24 @@
 #include "net/tcp.h"
 #include "net/tls_credentials.h"
 
-namespace sigedge {
+namespace sigedge::load {
 
 using TlsTicket = OpensslPointer<SSL_SESSION, SSL_SESSION_free>;
+using TlsClientContext = OpensslPointer<SSL_CTX, SSL_CTX_free>;
 
-// A TLS client connection that can resume a session. It does not verify the server, which would
-// cost only the load generator.
+// The result does not verify the server, which would cost only the load generator. It has the
+// private key of `credentials`, and no certificate.
+inline TlsClientContext make_tls_client_context(const net::TlsContext& credentials) {
+  TlsClientContext context(SSL_CTX_new(TLS_client_method()));
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SIGEDGE_CHECK(SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
+                SSL_CTX_use_PrivateKey(context.get(),
+                                       SSL_CTX_get0_privatekey(
+                                           net::TlsSession::get_native_context(credentials))) == 1);
+  return context;
+}
+
+// A TLS client connection that can resume a session.
 class TlsPhone {
  public:
   struct Callbacks {
@@ -19,19 +31,27 @@ class TlsPhone {
     std::function<void(const Error&)> on_error;
   };
 
-  // `ticket` may be null.
-  TlsPhone(net::EventLoop& loop, const net::TlsContext& context, const SocketAddress& address,
-           const IpAddress& source_ip, SSL_SESSION* ticket, Callbacks callbacks)
+  struct Options {
+    SocketAddress address;
+    IpAddress source_ip;
+    SSL_SESSION* ticket = nullptr;
+    std::function<void(SSL&)> configure_session;  // Optional.
+  };
+
+  TlsPhone(net::EventLoop& loop, SSL_CTX& context, const Options& options, Callbacks callbacks)
       : callbacks_(std::move(callbacks)),
-        ssl_(SSL_new(net::TlsSession::get_native_context(context))),
-        stream_(loop, address,
+        ssl_(SSL_new(&context)),
+        stream_(loop, options.address,
                 {.on_data = [this](ByteView data) { return handle_ciphertext(data); },
                  .on_close = callbacks_.on_error},
-                {.retains_queue_capacity = false, .source_ip = source_ip}) {
+                {.max_queued_bytes = SIZE_MAX,
+                 .retains_queue_capacity = false,
+                 .source_ip = options.source_ip}) {
     net::attach_buffers(*ssl_, buffers_);
-    SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr);
-    SSL_clear_options(ssl_.get(), SSL_OP_NO_TICKET);
-    if (ticket != nullptr) SSL_set_session(ssl_.get(), TlsTicket(SSL_SESSION_dup(ticket)).get());
+    if (options.configure_session) options.configure_session(*ssl_);
+    if (options.ticket != nullptr) {
+      SSL_set_session(ssl_.get(), TlsTicket(SSL_SESSION_dup(options.ticket)).get());
+    }
     SSL_connect(ssl_.get());
     flush_output();
   }
@@ -39,6 +59,9 @@ class TlsPhone {
   [[nodiscard]] SocketAddress get_address() const { return stream_.get_local_address(); }
   [[nodiscard]] bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   [[nodiscard]] SSL_SESSION* get_ticket() const { return SSL_get0_session(ssl_.get()); }
+  [[nodiscard]] std::size_t get_queued_byte_count() const {
+    return stream_.get_queued_byte_count();
+  }
 
   void send_bytes(ByteView bytes) {
     SIGEDGE_CHECK(SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0);
@@ -58,6 +81,7 @@ class TlsPhone {
     }
     if (SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ) {
       callbacks_.on_error(make_error("TLS failed: {}", net::take_openssl_error()));
+      return ciphertext.size();
     }
     flush_output();
     if (!was_established && SSL_is_init_finished(ssl_.get()) == 1) callbacks_.on_established();
@@ -70,4 +94,4 @@ class TlsPhone {
   net::TcpStream stream_;
 };
 
-}  // namespace sigedge
+}  // namespace sigedge::load
