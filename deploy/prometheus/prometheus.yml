@@ -9,5 +9,5 @@ scrape_configs:
   # The alert rules and the dashboard select this job name.
   - job_name: sigedge
     file_sd_configs:
-      # The admin addresses of all proxies, stores and gateways: [{"targets": ["HOST:PORT", ...]}]
+      # The admin addresses of all nodes but etcd: [{"targets": ["HOST:PORT", ...]}]
       - files: [targets.json]

@@ -11,6 +11,7 @@
 #include "cluster/admin_connection.h"
 #include "control/phone_reports.h"
 #include "net/message_channel.h"
+#include "protocol/listener_endpoint.h"
 
 namespace sigedge::cli {
 namespace {
@@ -77,6 +78,11 @@ void query_nodes(const cluster::Plan& plan, const cluster::AdminConnection& admi
 
 std::string format_age(Duration age) { return fmt::format("{:.1f}s", age / 1.0s); }
 
+std::string format_transport(const control::FlowReport& flow) {
+  if (is_listener_endpoint(flow.endpoint)) return flow.uses_websocket ? "wss" : "tls";
+  return flow.transport == Transport::kTcp ? "tcp" : "udp";
+}
+
 void print_resident_flows(Diagnosis& diagnosis) {
   std::ranges::sort(diagnosis.flows, {}, [](const auto& flow) {
     return std::pair(flow.report.endpoint, flow.report.idle_time);
@@ -84,13 +90,12 @@ void print_resident_flows(Diagnosis& diagnosis) {
   Table table = {
       {"DEVICE", "PROXY", "ADDRESS", "TRANSPORT", "IDLE", "CREATED", "CERTIFICATE_EXPIRES"}};
   for (const auto& [node_name, flow] : diagnosis.flows) {
-    table.push_back({to_string(flow.endpoint), node_name,
-                     flow.address.empty() ? "-" : absl::CEscape(flow.address),
-                     flow.transport == Transport::kTcp ? "tcp" : "udp", format_age(flow.idle_time),
-                     format_time(flow.created_at),
-                     flow.certificate_expires_at == ClusterTime()
-                         ? "-"
-                         : format_time(flow.certificate_expires_at)});
+    table.push_back(
+        {to_string(flow.endpoint), node_name,
+         flow.address.empty() ? "-" : absl::CEscape(flow.address), format_transport(flow),
+         format_age(flow.idle_time), format_time(flow.created_at),
+         flow.certificate_expires_at == ClusterTime() ? "-"
+                                                      : format_time(flow.certificate_expires_at)});
   }
   if (diagnosis.flows.empty()) return fmt::print("No proxy has a flow of it.\n");
   print_table(table);

@@ -220,11 +220,12 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
       .add_option_function<std::string>(
           "--core-transport",
           [&options](const std::string& name) {
-            options.core_transport = name == "tcp" ? Transport::kTcp : Transport::kUdp;
+            options.core_transport = name == "udp" ? Transport::kUdp : Transport::kTcp;
+            options.core_uses_tls = name == "tls";
           },
           "Transport to the core (default tcp)")
-      ->transform(CLI::IsMember({"udp", "tcp"}, CLI::ignore_case))
-      ->option_text("tcp|udp");
+      ->transform(CLI::IsMember({"udp", "tcp", "tls"}, CLI::ignore_case))
+      ->option_text("tcp|udp|tls");
   add_count_option(command, "--proxies", options.proxies.count, 1, kMaxNodeCount, "Proxies");
   add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
                    "Stores");

@@ -7,6 +7,7 @@
 
 #include "base/quote.h"
 #include "cluster/certificates.h"
+#include "cluster/core_files.h"
 #include "net/file.h"
 #include "service/cpu_count.h"
 
@@ -132,8 +133,11 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
   settings["sip.advertised_address"] = format_value(plan.get_gateway_name());
   const std::vector<std::string>& cores = plan.options.core_addresses;
   settings["core.address"] = cores.size() == 1 ? format_value(cores.front()) : format_value(cores);
-  settings["core.transport"] =
-      format_value(plan.options.core_transport == Transport::kTcp ? "tcp" : "udp");
+  settings["core.transport"] = format_value(get_core_transport_name(plan));
+  if (!plan.options.core_uses_tls) return;
+  settings["core.tls.authority"] =
+      format_path(plan, plan.get_config_path(node), plan.get_credential_path("core-ca.crt"));
+  settings["core.tls.name"] = format_value(get_core_certificate_name(plan));
 }
 
 void add_listener_settings(const Plan& plan, const Node& node, Settings& settings) {

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/quote.h"
+#include "cluster/certificates.h"
 #include "cluster/core_settings.h"
 #include "crypto/hash.h"
 #include "crypto/system_random.h"
@@ -38,10 +39,30 @@ constexpr std::string_view kDispatcherListHeading =
 # Set 3: the other core nodes.
 )";
 
+constexpr std::string_view kTlsModuleScript = R"(#!define USES_TLS
+#!substdef "!STREAM_TRANSPORT!tls!g"
+enable_tls=yes
+#!ifdef MAX_CONNECTION_COUNT
+tls_max_connections=MAX_CONNECTION_COUNT
+#!endif
+loadmodule "tls.so"
+modparam("tls", "config", "tls.cfg")
+)";
+
+// For both sections of tls.cfg.
+constexpr std::string_view kTlsSettings = R"(method = TLSv1.2+
+certificate = core.crt
+private_key = core.key
+ca_list = authorities.crt
+verify_certificate = yes
+require_certificate = yes
+)";
+
 std::string format_gateway_lines(const Plan& plan, const Node& gateway) {
-  const std::string uri =
-      fmt::format("sip:{}{}", to_string(gateway.address),
-                  plan.options.core_transport == Transport::kTcp ? ";transport=tcp" : "");
+  std::string uri = "sip:" + to_string(gateway.address);
+  if (plan.options.core_transport == Transport::kTcp) {
+    uri += ";transport=" + get_core_transport_name(plan);
+  }
   if (gateway.dns_name.empty()) return fmt::format("1 {0} 8\n2 {0}\n", uri);
   // follow-gateways.sh reads this attribute.
   return fmt::format("1 {0} 8 0 host={1}\n2 {0} 0 0 host={1}\n", uri, gateway.dns_name);
@@ -56,7 +77,8 @@ std::vector<std::string> list_peer_addresses(const Plan& plan, const std::string
 std::string make_dispatcher_list(const Plan& plan, const std::string& own_address) {
   std::string text(kDispatcherListHeading);
   for (const std::string& address : list_peer_addresses(plan, own_address)) {
-    text += fmt::format("3 sip:{};transport=tcp 8\n", address);
+    text += fmt::format("3 sip:{};transport={} 8\n", address,
+                        plan.options.core_uses_tls ? "tls" : "tcp");
   }
   text += "\n# Sets 1 and 2: the gateways.\n";
   for (const Node& node : plan.nodes) {
@@ -135,6 +157,11 @@ std::vector<std::pair<std::string, std::string>> list_scripts_by_path(const Plan
   const std::filesystem::path directory = get_core_directory(plan, core_index);
   std::vector<std::pair<std::string, std::string>> scripts = {
       {directory / "node.cfg", make_node_script(plan, core_index)}};
+  if (plan.options.core_uses_tls) {
+    scripts.emplace_back(directory / "tls-module.cfg", kTlsModuleScript);
+    scripts.emplace_back(directory / "tls.cfg",
+                         fmt::format("[server:default]\n{0}\n[client:default]\n{0}", kTlsSettings));
+  }
   for (const auto& [name, text] : kKamailioScripts) scripts.emplace_back(directory / name, text);
   return scripts;
 }
@@ -200,6 +227,40 @@ std::string parse_dispatcher_entry(const std::string& line) {
 
 std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_index) {
   return plan.directory / kCoreDirectoryName / fmt::format("core-{}", core_index);
+}
+
+std::string get_core_transport_name(const Plan& plan) {
+  if (plan.options.core_uses_tls) return "tls";
+  return plan.options.core_transport == Transport::kTcp ? "tcp" : "udp";
+}
+
+std::string get_core_certificate_name(const Plan& plan) {
+  return "core." + plan.options.service_name;
+}
+
+Result<> write_core_credentials(const Plan& plan) {
+  if (!plan.options.core_uses_tls) return {};
+  const Result<Authority> authority = Authority::load(plan.get_credential_path("core-ca"));
+  if (!authority) return authority.error();
+  std::string trusted_pem;
+  for (const std::string_view name : {"node-ca.crt", "core-ca.crt"}) {
+    const Result<std::string> pem = net::read_text_file(plan.get_credential_path(name));
+    if (!pem) return pem.error();
+    trusted_pem += *pem + "\n";
+  }
+  for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
+    const std::filesystem::path directory = get_core_directory(plan, index);
+    Result<> result = authority->issue_files({.common_name = fmt::format("core:{}", index),
+                                              .hosts = {get_core_certificate_name(plan)},
+                                              .is_server = true},
+                                             directory / "core", net::IfExists::kReplace);
+    if (result) {
+      result = net::write_file_atomically(directory / "authorities.crt", trusted_pem, 0644,
+                                          net::IfExists::kReplace);
+    }
+    if (!result) return result;
+  }
+  return {};
 }
 
 Result<> write_core_files(const Plan& plan) {

@@ -8,6 +8,13 @@ namespace sigedge::cluster {
 inline constexpr std::string_view kCoreDirectoryName = "kamailio";
 
 // Returns the directory with the kamailio.cfg of entry `core_index` in the plan's core pool.
+// Returns "tcp", "udp" or "tls".
+std::string get_core_transport_name(const Plan& plan);
+// With TLS, the certificate of every core node has this DNS name.
+std::string get_core_certificate_name(const Plan& plan);
+// With TLS, replaces each core node's key, certificate and list of trusted authorities.
+Result<> write_core_credentials(const Plan& plan);
+
 std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_index);
 
 // Writes the configuration of each entry of the core pool that is not current. It keeps the pool's

@@ -75,6 +75,7 @@ struct PlanOptions {
   std::string service_name = "edge.sigedge.test";
   std::vector<std::string> core_addresses;  // HOST:PORT of each member; gateways resolve them.
   Transport core_transport = Transport::kTcp;
+  bool core_uses_tls = false;  // Requires TCP.
   // HOST[:PORT] that names all gateways in SIP headers. Empty means the address of gateway:0.
   std::string gateway_name;
   bool standby_keepalive = true;

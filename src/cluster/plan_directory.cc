@@ -116,6 +116,10 @@ Result<> write_plan_files(Plan& plan) {
   if (!node_authority) return node_authority.error();
   const Result<Authority> phone_authority = create_authority(plan, "phone-ca");
   if (!phone_authority) return phone_authority.error();
+  if (plan.options.core_uses_tls) {
+    if (const auto authority = create_authority(plan, "core-ca"); !authority)
+      return authority.error();
+  }
   for (const Node& node : plan.nodes) {
     if (Result<> written = write_node_files(plan, node, *node_authority); !written) return written;
   }
@@ -132,6 +136,7 @@ Result<> write_plan_files(Plan& plan) {
     result = write_agent_config(plan, plan.directory / kAgentConfigFileName);
   }
   if (result) result = write_core_files(plan);
+  if (result) result = write_core_credentials(plan);
   return result ? save_plan(plan) : result;
 }
 
@@ -323,7 +328,7 @@ Result<> renew_node_credentials(const Plan& plan) {
                                     plan.get_credential_path(node.get_file_stem()),
                                     net::IfExists::kReplace);
   }
-  return result;
+  return result ? write_core_credentials(plan) : result;
 }
 
 std::vector<fs::path> list_plan_entries(const fs::path& directory) {
@@ -377,6 +382,9 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
     }
     const bool faces_phones = node->role == Role::kProxy || node->role == Role::kListener;
     if (faces_phones) paths.insert(plan.get_credential_path("phone-ca.crt"));
+    if (node->role == Role::kGateway && plan.options.core_uses_tls) {
+      paths.insert(plan.get_credential_path("core-ca.crt"));
+    }
     if (faces_phones || node->role == Role::kGateway) {
       paths.insert(plan.get_key_ring_path(node->role));
     }

@@ -66,8 +66,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, listeners, control_count,
                                    zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
-                                   service_name, core_transport, gateway_name, standby_keepalive,
-                                   keepalive_interval, flow_lifetime, overrides)
+                                   service_name, core_transport, core_uses_tls, gateway_name,
+                                   standby_keepalive, keepalive_interval, flow_lifetime, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
                                    is_excluded, is_joining, has_entered_map, activation_count,
                                    address, admin_address, peer_address)
@@ -95,6 +95,7 @@ Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json
 void add_default_members(nlohmann::json& document) {
   document.emplace("cluster_id", "");
   document.at("options").emplace("gateway_name", "");
+  document["options"].emplace("core_uses_tls", false);
   document["options"].emplace("listeners", PlanOptions().listeners);
   for (nlohmann::json& host : document["options"].at("hosts")) {
     host.emplace("public_ips", nlohmann::json::array());

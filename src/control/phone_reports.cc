@@ -5,6 +5,9 @@
 namespace sigedge::control {
 namespace {
 
+constexpr std::uint8_t kTcpFlag = 1;
+constexpr std::uint8_t kWebSocketFlag = 2;
+
 void write_report_text(ByteWriter& writer, std::string_view text) {
   text = text.substr(0, UINT8_MAX);
   writer.write_u8(text.size());
@@ -43,7 +46,8 @@ Bytes encode_phone_report(const PhoneReport& report) {
     writer.write_bytes(flow.flow_id.bytes);
     writer.write_bytes(flow.endpoint.bytes);
     write_report_text(writer, flow.address);
-    writer.write_u8(flow.transport == Transport::kTcp ? 1 : 0);
+    writer.write_u8((flow.transport == Transport::kTcp ? kTcpFlag : 0) |
+                    (flow.uses_websocket ? kWebSocketFlag : 0));
     writer.write_u64(flow.idle_time.count());
     writer.write_time(flow.created_at);
     writer.write_time(flow.certificate_expires_at);
@@ -63,13 +67,16 @@ std::optional<PhoneReport> decode_phone_report(ByteView bytes) {
   ByteReader reader(bytes);
   PhoneReport report;
   for (std::uint32_t count = reader.read_u32(); count > 0 && reader.is_valid(); --count) {
-    report.flows.push_back({.flow_id = FlowId::read_from(reader),
-                            .endpoint = EndpointId::read_from(reader),
-                            .address = read_report_text(reader),
-                            .transport = reader.read_u8() == 1 ? Transport::kTcp : Transport::kUdp,
-                            .idle_time = Duration(reader.read_u64()),
-                            .created_at = reader.read_time(),
-                            .certificate_expires_at = reader.read_time()});
+    FlowReport& flow =
+        report.flows.emplace_back(FlowReport{.flow_id = FlowId::read_from(reader),
+                                             .endpoint = EndpointId::read_from(reader),
+                                             .address = read_report_text(reader)});
+    const std::uint8_t flags = reader.read_u8();
+    flow.transport = (flags & kTcpFlag) != 0 ? Transport::kTcp : Transport::kUdp;
+    flow.uses_websocket = (flags & kWebSocketFlag) != 0;
+    flow.idle_time = Duration(reader.read_u64());
+    flow.created_at = reader.read_time();
+    flow.certificate_expires_at = reader.read_time();
   }
   for (std::uint32_t count = reader.read_u32(); count > 0 && reader.is_valid(); --count) {
     EventReport& event = report.events.emplace_back();

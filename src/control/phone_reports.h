@@ -27,6 +27,7 @@ struct FlowReport {
   Duration idle_time{};
   ClusterTime created_at;
   ClusterTime certificate_expires_at;  // As in FlowRecord.
+  bool uses_websocket = false;         // At a listener, whose transport is always TLS on TCP.
 };
 
 struct EventReport {

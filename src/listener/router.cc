@@ -178,7 +178,8 @@ std::vector<Router::EndpointSummary> Router::find_endpoints(std::string_view ide
     }
     summaries.push_back({id, endpoint.connection, endpoint.sender.address,
                          endpoint.sender.authenticated_at,
-                         get_credential(endpoint.connection).expires_at});
+                         get_credential(endpoint.connection).expires_at,
+                         clients_.at(endpoint.connection).info.transport});
   }
   return summaries;
 }

@@ -50,6 +50,7 @@ class Router final : private EndpointHost, private SessionOutput {
     SocketAddress address;
     ClusterTime authenticated_at;
     ClusterTime certificate_expires_at;
+    ClientTransport transport = ClientTransport::kTls;
   };
 
   // The references must outlive the router. Call set_view() first.

@@ -55,7 +55,8 @@ std::vector<control::FlowReport> Worker::find_flows(std::string_view identity) c
          .transport = Transport::kTcp,
          .idle_time = server_.get_idle_time(net::read_monotonic_time(), summary.connection),
          .created_at = summary.authenticated_at,
-         .certificate_expires_at = summary.certificate_expires_at});
+         .certificate_expires_at = summary.certificate_expires_at,
+         .uses_websocket = summary.transport == ClientTransport::kWebSocket});
   }
   return flows;
 }

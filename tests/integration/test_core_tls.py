@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.call_setup import run_subscriber
-from harness.kamailio import Kamailio
-from harness.processes import run_command
+from harness.call_setup import find_busiest_gateway, run_core, run_subscriber
+from harness.kamailio import DOMAIN, CoreNode, Kamailio
+from harness.listener_client import ListenerClient, make_tls_context, write_subscriber_table
+from harness.processes import run_command, run_sigedge
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket
 from harness.waiting import wait_until
@@ -156,3 +157,78 @@ def test_own_certificate_is_reloaded_and_peer_needs_its_ip(start_cluster, certif
     install_certificate("other-name")
     gateway.send_signal(signal.SIGHUP)
     wait_until(lambda: read_gateway_name("loopback") == "other-name", "the reload has finished", 10)
+
+
+def test_shipped_core_keeps_a_call_through_the_crashes_of_a_gateway_and_a_node(start_cluster, ports):
+    addresses = [ports.allocate_address() for _ in range(2)]
+    cluster = start_cluster(
+        proxies=1, gateways=2, gateway_workers=2, listeners=1, listener_workers=1,
+        core=",".join(map(str, addresses)), core_transport="tls",
+        overrides={"listener.client_authentication": "core"},
+    )
+    write_subscriber_table(cluster, {"carol": "password"})
+    with contextlib.ExitStack() as resources:
+        cores = [
+            resources.enter_context(CoreNode(cluster.directory, index, address))
+            for index, address in enumerate(addresses)
+        ]
+        for core in cores:
+            core.wait_until_ready()
+        wait_until(lambda: not cluster.list_problems(), "the gateways reach both nodes")
+        alice, bob = (
+            resources.enter_context(run_subscriber(cluster, ports, user))
+            for user in ("alice", "bob")
+        )
+        carol = ListenerClient(make_tls_context(cluster), "carol", password="password")
+        resources.enter_context(carol).connect(cluster.listeners[0]).register_contact()
+        for core in cores:
+            wait_until(lambda: "carol" in core.run_rpc("ul.dump"), "each node has the binding")
+        request = carol.make_request("MESSAGE", carol.uri, body=b"x" * 60000)
+        carol.send_message(request)
+        carol.send_message(carol.add_credentials(request, carol.receive_final_message(request)))
+        assert carol.receive_final_message(request).body == request.body
+
+        alice.start_call(bob)
+        find_busiest_gateway(cluster).kill()
+        bob.answer_call(alice)
+        max(cores, key=lambda core: core.count_requests("INVITE")).kill()
+        alice.end_call(bob)
+        bob.start_call(alice)
+        alice.answer_call(bob)
+        alice.end_call(bob)
+
+
+def test_shipped_core_believes_only_a_gateways_certificate(start_cluster, certificates, ports):
+    cluster = start_cluster(proxies=1, core_transport="tls")
+    address = cluster.core_address
+
+    def send_request(credential_prefix):
+        """Return the status, and the serial number of the core's certificate."""
+        context = ssl.create_default_context(cafile=cluster.credential_directory / "core-ca.crt")
+        if credential_prefix:
+            context.load_cert_chain(f"{credential_prefix}.crt", f"{credential_prefix}.key")
+        with context.wrap_socket(
+            socket.create_connection(address, 30), server_hostname=f"core.{cluster.service_name}"
+        ) as stream:
+            stream.sendall(make_asserted_request().data)
+            response = SipMessage(stream.recv(4096))
+            return response.status_code, stream.getpeercert()["serialNumber"]
+
+    def make_asserted_request():
+        identity = f"sip:caller@{DOMAIN}"
+        return sender.make_request("MESSAGE", "sip:1@x", [f"P-Asserted-Identity: <{identity}>"])
+
+    with run_core(cluster) as core, SipSocket(ports.allocate_address(), Peer(address)) as sender:
+        sender.send_message(make_asserted_request())
+        assert sender.receive_message().start_line.endswith("A Gateway's Certificate Is Required")
+        assert send_request(cluster.credential_directory / "proxy-0")[0] == 403
+        for prefix in (None, certificates / "core", cluster.credential_directory / "phone"):
+            with pytest.raises((ssl.SSLError, ConnectionError)):
+                send_request(prefix)
+        status_code, serial_number = send_request(cluster.credential_directory / "gateway-0")
+        assert status_code == 404
+
+        run_sigedge("cert", "renew", "--dir", cluster.directory)
+        core.run_rpc("tls.reload")
+        status_code, new_serial_number = send_request(cluster.credential_directory / "gateway-0")
+        assert status_code == 404 and new_serial_number != serial_number

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import socket
 import ssl
 import struct
@@ -350,10 +351,12 @@ def test_request_for_a_closed_connection_gets_430(cluster, core, make_client):
 
 def test_revocation_closes_connections_and_invalidates_tickets(cluster, core, make_client):
     certified = make_client().connect(cluster.listeners[0])
-    registered = make_client(has_certificate=False).connect(cluster.listeners[1])
+    registered = make_client("wss", has_certificate=False).connect(cluster.listeners[1])
     for client in (certified, registered):
         register_client(client, core)
-        assert "listener:" in cluster.run_admin_command("flow", "show", client.uri).stdout
+        output = cluster.run_admin_command("flow", "show", client.uri).stdout
+        port = client.socket.getsockname()[1]
+        assert re.search(rf" listener:\d +127.0.0.1:{port} +{client.transport} ", output)
         session = client.socket.session
         cluster.run_admin_command("flow", "revoke", client.uri)
         client.wait_for_close(timeout_s=5)

@@ -77,7 +77,8 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
 )
 def test_each_system_user_reads_only_the_keys_of_its_role(tmp_path):
     run_sigedge(
-        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--core", "127.0.0.1:5060"
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--core", "127.0.0.1:5060",
+        "--listeners", 1, "--core-transport", "tls",
     )
     run_sigedge("cluster", "export", "--dir", tmp_path, "--host", "a", "--out", tmp_path / "a")
     systemd_directory = REPOSITORY_ROOT / "deploy/systemd"
@@ -87,18 +88,21 @@ def test_each_system_user_reads_only_the_keys_of_its_role(tmp_path):
     script = """
         mount --bind "$0/etc/passwd" /etc/passwd && mount --bind "$0/etc/group" /etc/group
         cd "$0/a/credentials"
-        for role in control store gateway proxy; do "$1/assign-credentials" . $role 0; done
-        for role in control store gateway proxy; do
+        for role in control store gateway proxy listener; do "$1/assign-credentials" . $role 0; done
+        for role in control store gateway proxy listener; do
             echo $(setpriv --reuid sigedge-$role --regid sigedge-$role --clear-groups \\
                 grep -sl -e 'PRIVATE KEY' -e secret -- *)
         done
     """
+    for role in ("gateway", "listener"):
+        run_sigedge(role, "--config", tmp_path / f"a/config/{role}-0.toml", "--check")
     result = run_command("unshare", "--mount", "sh", "-ec", script, tmp_path, systemd_directory)
     assert result.stdout.splitlines() == [
         "control-0.key",
         "store-0.key",
         "cluster-keys.gateway.toml gateway-0.key",
         "cluster-keys.proxy.toml proxy-0.key",
+        "cluster-keys.listener.toml listener-0.key",
     ]
 
 

@@ -24,7 +24,7 @@ def compute_md5(*fields: str) -> str:
 
 
 def write_subscriber_table(cluster: Cluster, passwords: Mapping[str, str]) -> None:
-    """Configure the first core node as docs/listener.md says."""
+    """Configure the core nodes as docs/listener.md says."""
     directory = cluster.directory / "subscribers"
     directory.mkdir()
     (directory / "version").write_text("table_name(string) table_version(int)\nsubscriber:7\n")
@@ -32,9 +32,10 @@ def write_subscriber_table(cluster: Cluster, passwords: Mapping[str, str]) -> No
         f"{user}:{DOMAIN}:{compute_md5(user, DOMAIN, password)}\n"
         for user, password in passwords.items()
     ))
-    (cluster.directory / "kamailio/core-0/database.cfg").write_text(
-        f'loadmodule "db_text.so"\n#!define SUBSCRIBER_DB_URL "text://{directory}"\n'
-    )
+    for core_directory in cluster.directory.glob("kamailio/core-*"):
+        (core_directory / "database.cfg").write_text(
+            f'loadmodule "db_text.so"\n#!define SUBSCRIBER_DB_URL "text://{directory}"\n'
+        )
 
 
 def make_tls_context(
