@@ -96,6 +96,24 @@ def test_promises_hold_through_zone_loss_disk_loss_and_floods(tmp_path):
     assert "kill zone:1" in scenario.with_suffix(".html").read_text()
 
 
+def test_listener_phones_are_served_through_crashes_and_floods(tmp_path):
+    scenario = write_scenario(tmp_path, """
+    listener_phones = {count = 60, uplink_per_s = 50, downlink_per_s = 50, keepalive_interval_s = 1}
+    event = [
+      {at_s = 0, action = "handshake_flood", target = "listener:1", rate_per_s = 50, duration_s = 2},
+      {at_s = 0, action = "stall_connections", target = "listener:1", count = 50, duration_s = 2},
+      {at_s = 1, action = "kill", target = "listener:0"},
+      {at_s = 2, action = "kill", target = "gateway:0"},
+    ]""", duration_s=6)
+    text = scenario.read_text().replace("proxies = 3", "proxies = 3, gateways = 2, listeners = 2")
+    scenario.write_text(text)
+    report = run_scenario(scenario)
+    phones = report["listener_phones"]
+    assert report["passed"] and report["disconnected_phones"] <= 3  # Those of the flows' churn.
+    assert phones["reconnect_ms"]["count"] >= 30 and phones["response_ms"]["count"] > 200
+    assert report["floods"]["stalled_connections"] >= 50
+
+
 def test_isolation_needs_no_privileges():
     event = """[[event]]
     at_s = 1
