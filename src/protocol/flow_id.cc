@@ -1,5 +1,7 @@
 #include "protocol/flow_id.h"
 
+#include "protocol/limits.h"
+
 namespace sigedge {
 namespace {
 
@@ -8,7 +10,9 @@ constexpr std::size_t kIdentityTagSize = 3;
 constexpr std::size_t kTagSize = 3;
 constexpr std::size_t kTagOffset = FlowId::kSize - kTagSize;
 constexpr std::size_t kIdentityTagOffset = kTagOffset - kIdentityTagSize;
-constexpr Duration kMaxReferenceTimeLag = 2h;
+// Flows stay loadable after a correction of cluster time by up to this much, such as a time zone's.
+constexpr Duration kMaxReferenceTimeLag = 12h;
+static_assert(kMaxReferenceTimeLag + kMaxFlowLifetime < kCreationSlotDuration * UINT16_MAX);
 
 ByteArray<4> encode_slot(CreationSlot slot) {
   ByteArray<4> bytes;

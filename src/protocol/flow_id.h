@@ -27,7 +27,7 @@ enum class IdentityTag : std::uint32_t {};
 FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, ClusterTime now,
                         RandomSource& random, std::string_view identity = {});
 
-// Returns whether this cluster issued `flow_id` within the last 34 hours. A made-up ID passes with
+// Returns whether this cluster issued `flow_id` within the last 24 hours. A made-up ID passes with
 // probability 2^-24 per key, and then costs one store read.
 [[nodiscard]] bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now);
 
@@ -37,7 +37,7 @@ std::optional<IdentityTag> decode_identity_tag(const KeyRing& key_ring, const Fl
 
 CreationSlot to_creation_slot(ClusterTime time);
 
-// Expands the truncated slot. The result is exact if `reference_time` is from 2 hours before to 34
+// Expands the truncated slot. The result is exact if `reference_time` is from 12 hours before to 24
 // hours after the flow's creation, which includes its whole lifetime and its expiry time.
 CreationSlot get_creation_slot(const FlowId& flow_id, ClusterTime reference_time);
 

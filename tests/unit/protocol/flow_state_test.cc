@@ -27,7 +27,7 @@ TEST(FlowIdTest, VerifiesOnlyUnalteredRecentIdOfThisCluster) {
   FlowId flow_id = generate_flow_id(key_ring, endpoint, kCreationTime, get_system_random());
 
   EXPECT_EQ(get_shard(flow_id), get_shard(endpoint));
-  for (const Duration age : {Duration(-1h), Duration(0h), kMaxFlowLifetime}) {
+  for (const Duration age : {Duration(-12h), Duration(0h), kMaxFlowLifetime}) {
     EXPECT_TRUE(verify_flow_id(key_ring, flow_id, kCreationTime + age));
     EXPECT_EQ(get_creation_slot(flow_id, kCreationTime + age), to_creation_slot(kCreationTime));
   }
