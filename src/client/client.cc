@@ -42,6 +42,11 @@ Priority select_handshake_priority(Flow* flow) {
              : Priority::kNeeded;
 }
 
+// An admission check is an attempt to find a path.
+int count_handshake_tokens(HandshakeReason reason) {
+  return reason == HandshakeReason::kAdmissionCheck ? kTokensForAttempt : 1;
+}
+
 }  // namespace
 
 Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput& output)
@@ -167,7 +172,7 @@ void Client::renew_flow(MonotonicTime now) {
 
 void Client::handle_timeout(MonotonicTime now) {
   if (previous_flow_deadline_ <= now) {
-    previous_flow_->close_routes(now, Priority::kPeriodic);
+    previous_flow_->close_routes(now);
     previous_flow_.reset();
     previous_flow_deadline_ = kNoDeadline;
   }
@@ -202,9 +207,9 @@ MonotonicTime Client::get_next_deadline() const {
   return deadline;
 }
 
-void Client::close_flow() {
+void Client::close_flow(MonotonicTime now) {
   for (Flow* flow : {current_flow_.get(), next_flow_.get(), previous_flow_.get()}) {
-    if (flow != nullptr) flow->close_routes({}, Priority::kNone);
+    if (flow != nullptr) flow->close_routes(now);
   }
 }
 
@@ -332,7 +337,7 @@ void Client::send_due_datagrams(MonotonicTime now) {
 
 void Client::promote_next_flow(MonotonicTime now) {
   if (current_flow_ && current_flow_->is_retired()) ++requested_renewal_count_;
-  if (previous_flow_) previous_flow_->close_routes(now, Priority::kPeriodic);
+  if (previous_flow_) previous_flow_->close_routes(now);
   previous_flow_ = std::exchange(current_flow_, std::move(next_flow_));
   previous_flow_deadline_ = previous_flow_ ? now + kPreviousFlowLifetime : kNoDeadline;
   sender_.resend_overdue_messages(now, kGatewayPeer);
@@ -345,7 +350,8 @@ void Client::start_handshake(MonotonicTime now) {
       handshake_reason_ == HandshakeReason::kRenewal) {
     failed_addresses_.clear();
   }
-  if (!budget_.try_spend(now, select_handshake_priority(flow))) {
+  if (!budget_.try_spend(now, select_handshake_priority(flow),
+                         count_handshake_tokens(handshake_reason_))) {
     handshake_allowed_at_ = now;
     return;
   }
@@ -456,8 +462,9 @@ MonotonicTime Client::get_handshake_deadline() const {
       flow == nullptr ? MonotonicTime{}
                       : std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
                                   flow->get_resumption_deadline()});
-  return budget_.get_spending_time(std::max(handshake_allowed_at_, due_at),
-                                   select_handshake_priority(flow));
+  const MonotonicTime allowed_at = std::max(handshake_allowed_at_, due_at);
+  return budget_.get_spending_time(allowed_at, select_handshake_priority(flow),
+                                   count_handshake_tokens(select_handshake_reason(allowed_at)));
 }
 
 }  // namespace sigedge::client

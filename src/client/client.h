@@ -62,7 +62,7 @@ class Client final : private SenderLink {
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   // Tells the proxies to release the flow. The Client must not be used afterwards.
-  void close_flow();
+  void close_flow(MonotonicTime now);
 
   // For a caller with millions of clients. Calling these in successive passes over a batch of
   // clients overlaps their cache misses.

@@ -8,6 +8,9 @@
 namespace sigedge::client {
 namespace {
 
+// Of the datagrams of a silent flow whose resync counts as a discovery.
+constexpr std::size_t kMaxProbeCount = 4;
+
 std::uint32_t make_timestamp(MonotonicTime now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
 }
@@ -119,6 +122,14 @@ void Flow::send_fragment(MonotonicTime now, ProxyId proxy_id, const Frame& fragm
   Carrier carrier = paths_.get_carrier();
   const bool lacks_connection = carrier.transport == Transport::kTcp && !route->path.has_replied();
   if (lacks_connection) carrier.transport = Transport::kUdp;
+  const FragmentFrame* content = std::get_if<FragmentFrame>(&fragment);
+  if (content != nullptr && content->index + 1 == content->count && gateway_name &&
+      gateway_name->is_retransmission && paths_.get_search().take_free_discovery(now)) {
+    if (const Route other = make_discovery_route({}); !is_route_address(other.entry.address)) {
+      record_probe(other, carrier.ip_version);
+      return send_frames(other, {Transport::kUdp, carrier.ip_version}, frames);
+    }
+  }
   send_frames(*route, carrier, frames);
   if (lacks_connection) return;
   paths_.record_fragment_sent(now, *route);
@@ -134,12 +145,12 @@ void Flow::add_rtt_sample(ProxyId proxy_id, Duration rtt) {
 }
 
 void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
+  if (!paths_.get_search().is_silent()) probe_addresses_ = std::vector<ProbeAddress>();
   paths_.send_due_datagrams(now, has_pending_messages, *this);
 }
 
 void Flow::record_verdict(const SocketAddress& address, bool is_admission) {
-  verdict_address_ = address;
-  paths_.get_search().record_verdict(is_admission);
+  paths_.get_search().record_verdict(address, is_admission);
 }
 
 void Flow::record_stream_loss(const SocketAddress& address) {
@@ -149,12 +160,10 @@ void Flow::record_stream_loss(const SocketAddress& address) {
   }
 }
 
-void Flow::close_routes(MonotonicTime now, Priority priority) {
+void Flow::close_routes(MonotonicTime now) {
   for (const Route& route : routes_) {
-    if (route.path.was_contacted() &&
-        (priority == Priority::kNone || budget_.try_spend(now, priority))) {
+    if (route.path.was_contacted() && budget_.try_spend(now, Priority::kPeriodic))
       send_close(route);
-    }
   }
 }
 
@@ -212,31 +221,40 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
   if (route.path.challenge_token && keepalive.carrier == paths_.get_carrier()) {
     frames.emplace_back(PathResponseFrame{*route.path.challenge_token});
   }
-  frames.emplace_back(KeepaliveFrame{make_timestamp(now), keepalive.report ? list_digest_ : 0});
+  const std::optional<RouteReportFrame> report =
+      route.entry.epoch != Epoch{} ? paths_.make_report() : std::nullopt;
+  frames.emplace_back(KeepaliveFrame{make_timestamp(now), report ? list_digest_ : 0});
   frames.emplace_back(PhoneStatusFrame{.is_quiet = keepalive.is_quiet});
-  if (keepalive.report) frames.emplace_back(*keepalive.report);
-  if (keepalive.report && !has_policy_) {
+  if (report) frames.emplace_back(*report);
+  if (report && !has_policy_) {
     frames.emplace_back(KeepalivePolicyFrame{paths_.get_interval().get_interval()});
   }
-  if (paths_.get_search().is_silent()) {
-    probe_number_ = sealer_.get_next_sequence_number();
-    probe_address_ = get_address(route, keepalive.carrier.ip_version);
-  }
+  if (paths_.get_search().is_silent()) record_probe(route, keepalive.carrier.ip_version);
   send_frames(route, keepalive.carrier, frames, keepalive.traffic_class);
 }
 
+void Flow::send_discovery(MonotonicTime now, Carrier carrier,
+                          std::optional<SocketAddress> address) {
+  send_keepalive(now, make_discovery_route(address), {carrier, TrafficClass::kKeepalive});
+}
+
 // No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
-void Flow::send_discovery(MonotonicTime now, Carrier carrier) {
+Route Flow::make_discovery_route(std::optional<SocketAddress> address) {
   // The search tries the routes anyway, so their addresses come last.
   const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
-  for (std::size_t count = 0; count <= addresses.size(); ++count) {
+  for (std::size_t count = 0; !address; ++count) {
     discovery_address_index_ = (discovery_address_index_ + 1) % addresses.size();
-    if (!is_route_address(addresses[discovery_address_index_])) break;
+    const SocketAddress& candidate = addresses[discovery_address_index_];
+    if (!is_route_address(candidate) || count == addresses.size()) address = candidate;
   }
-  Route route{.entry = {.address = std::exchange(verdict_address_, {})
-                                       .value_or(addresses[discovery_address_index_])}};
+  Route route{.entry = {.address = *address}};
   open_epoch(route, Epoch{});
-  send_keepalive(now, route, {carrier, TrafficClass::kKeepalive});
+  return route;
+}
+
+void Flow::record_probe(const Route& route, IpVersion ip_version) {
+  if (probe_addresses_.size() == kMaxProbeCount) probe_addresses_.erase(probe_addresses_.begin());
+  probe_addresses_.emplace_back(sealer_.get_next_sequence_number(), get_address(route, ip_version));
 }
 
 void Flow::send_mtu_probe(const Route& route) {
@@ -308,29 +326,48 @@ void Flow::open_epoch(Route& route, const Epoch& epoch) {
 bool Flow::apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                         std::uint64_t trigger, ArrivalPath path) {
   const ProxyId proxy_id = find_frame<ResyncFrame>(frames)->proxy_id;
-  const bool is_discovery =
-      trigger != 0 && trigger == probe_number_ && paths_.get_search().is_silent();
-  Route* route = routes_.find_route(proxy_id);
-  if (route == nullptr && is_discovery)
-    route = &routes_.add_unlisted_route({proxy_id, probe_address_});
-  if (route == nullptr || trigger < route->min_echo) return false;
+  const auto probe = std::ranges::find(probe_addresses_, trigger, &ProbeAddress::first);
+  const bool is_discovery = probe != probe_addresses_.end() && paths_.get_search().is_silent();
   const auto* address = find_frame<ProxyAddressFrame>(frames);
-  const bool has_moved = address != nullptr && route->set_address(address->address);
+  const bool is_successor =
+      address != nullptr && claim_address(proxy_id, address->address, trigger);
+  Route* route = routes_.find_route(proxy_id);
+  if (route == nullptr && (is_discovery || is_successor)) {
+    route =
+        &routes_.add_unlisted_route({proxy_id, is_discovery ? probe->second : address->address});
+  }
+  if (route == nullptr || trigger < route->min_echo) return false;
+  const bool has_moved =
+      address != nullptr && (route->set_address(address->address) || is_successor);
   // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
   // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.
   const bool is_new_epoch = route->min_echo == 0 || route->entry.epoch != epoch;
   if (!is_discovery && !is_new_epoch && !has_moved) return false;
 
   // The phone may be unable to reach the address that the proxy advertises.
-  if (is_discovery && !is_route_address(probe_address_)) route->observed_address = probe_address_;
+  if (is_discovery && !is_route_address(probe->second)) route->observed_address = probe->second;
   // Otherwise a replay of this resync could add the route again after it was removed.
-  if (is_discovery) probe_number_ = 0;
+  if (is_discovery) probe_addresses_.erase(probe);
   if (is_new_epoch) open_epoch(*route, epoch);
   route->latest_echo = trigger;
   has_resynced_ = true;
   if (has_moved) paths_.record_move(*route);
   paths_.record_resync(now, *route, get_carrier(*route, path), is_new_epoch);
   return true;
+}
+
+// Returns whether `proxy_id` has answered `trigger` in place of a route with `address`. Each
+// trigger counts once.
+bool Flow::claim_address(ProxyId proxy_id, const SocketAddress& address, std::uint64_t trigger) {
+  bool is_claimed = false;
+  for (Route& route : routes_) {
+    if (route.entry.proxy_id == proxy_id || route.entry.address != address ||
+        trigger < route.min_echo)
+      continue;
+    route.min_echo = sealer_.get_next_sequence_number();
+    is_claimed = true;
+  }
+  return is_claimed;
 }
 
 void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& frames,

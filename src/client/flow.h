@@ -51,8 +51,8 @@ class Flow final : private PathOutput {
   void handle_sequence_floor(MonotonicTime now, ProxyId proxy_id, const SequenceFloorFrame& floor,
                              RandomSource& random);
   void request_renewal() { renew_at_ = {}; }
-  // With Priority::kNone, it ignores the budget. Routes without a CLOSE reach their idle timeout.
-  void close_routes(MonotonicTime now, Priority priority);
+  // A route whose CLOSE the budget cannot pay for reaches its idle timeout.
+  void close_routes(MonotonicTime now);
 
   [[nodiscard]] MonotonicTime get_next_deadline() const;
   PathModel& get_paths() { return paths_; }
@@ -64,9 +64,7 @@ class Flow final : private PathOutput {
   // Returns whether a proxy has sent a RenewFrame.
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
-  [[nodiscard]] MonotonicTime get_silence_deadline() const {
-    return paths_.get_search().get_silence_deadline(options_.silence_timeout);
-  }
+  [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
   // Returns when to replace a resumed flow that no proxy has answered, or else kNoDeadline.
   [[nodiscard]] MonotonicTime get_resumption_deadline() const { return resumption_deadline_; }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
@@ -81,7 +79,8 @@ class Flow final : private PathOutput {
   static constexpr std::uint32_t kMaxDatagramCountPerKey = 1 << 23;
 
   void send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) override;
-  void send_discovery(MonotonicTime now, Carrier carrier) override;
+  void send_discovery(MonotonicTime now, Carrier carrier,
+                      std::optional<SocketAddress> address) override;
   void send_mtu_probe(const Route& route) override;
   void send_close(const Route& route) override;
   bool has_both_ip_versions(const Route& route) override;
@@ -92,9 +91,13 @@ class Flow final : private PathOutput {
   void open_epoch(Route& route, const Epoch& epoch);
   bool apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,
                     std::uint64_t trigger, ArrivalPath path);
+  bool claim_address(ProxyId proxy_id, const SocketAddress& address, std::uint64_t trigger);
   void send_frames(const Route& route, Carrier carrier, const FrameList& frames,
                    TrafficClass traffic_class = {});
   [[nodiscard]] AeadKey derive_key(Direction direction, const Epoch& epoch) const;
+  // Without `address`, takes the next configured one.
+  Route make_discovery_route(std::optional<SocketAddress> address);
+  void record_probe(const Route& route, IpVersion ip_version);
   void infer_nat64_prefix();
   [[nodiscard]] Carrier get_carrier(const Route& route, ArrivalPath path) const;
   [[nodiscard]] bool is_route_address(const SocketAddress& address) const;
@@ -134,10 +137,9 @@ class Flow final : private PathOutput {
   bool has_traffic_classes_ = false;
   bool has_policy_ = false;
   std::uint32_t list_digest_ = 0;
-  // Of the latest keepalive of a silent flow. The sequence number is 0 once it is answered.
-  std::uint32_t probe_number_ = 0;
-  SocketAddress probe_address_;
-  std::optional<SocketAddress> verdict_address_;  // Until the next discovery.
+  // By sequence number, where a silent flow's latest unanswered attempts went.
+  using ProbeAddress = std::pair<std::uint64_t, SocketAddress>;
+  std::vector<ProbeAddress> probe_addresses_;
   std::uint16_t discovery_address_index_;
   RouteTable routes_;
   PathModel paths_;

@@ -7,13 +7,12 @@
 
 namespace sigedge::client {
 
-// What a packet may take from the budget. The value is the number of tokens that it must leave for
-// the start of the next round, which takes three.
-enum class Priority : std::int8_t {
-  kPeriodic = 0,  // A round's keepalive, or a silent flow's attempt while a message waits.
-  kNeeded = 3,
-  kOptional = 6,
-  kNone = INT8_MAX,
+// What a packet may take from the budget.
+enum class Priority : std::uint8_t {
+  kPeriodic,  // Any token.
+  kNeeded,    // It must leave the reserve for the start of the next round.
+  kOptional,  // It must leave four more.
+  kNone,
 };
 
 // A real change. The value is the number of tokens that it adds for a short time.
@@ -30,9 +29,12 @@ class PacketBudget {
     next_round_at_ = next_round_at;
   }
 
+  // `count` is that of the routes that the next round has to keep open.
+  void set_reserve(int count) { reserve_ = count; }
+
   void add_change(MonotonicTime now, Change change) {
-    if (surplus_expires_at_ <= now) surplus_ = 0;
-    surplus_ = std::min(surplus_ + static_cast<int>(change), static_cast<int>(Change::kNetwork));
+    surplus_ =
+        std::min(get_surplus(now) + static_cast<int>(change), static_cast<int>(Change::kNetwork));
     surplus_expires_at_ = now + std::min(kMaxSurplusLifetime, 3 * token_period_);
   }
 
@@ -41,21 +43,25 @@ class PacketBudget {
   [[nodiscard]] MonotonicTime get_spending_time(MonotonicTime now, Priority priority,
                                                 int token_count = 1) const {
     if (priority == Priority::kNone || now == kNoDeadline) return kNoDeadline;
-    if (has_surplus(now, token_count)) return now;
+    token_count -= get_surplus(now);
+    if (token_count <= 0) return now;
     const MonotonicTime time = get_empty_time(now) + token_period_ * token_count;
-    const bool leaves_reserve = priority == Priority::kPeriodic ||
-                                time + token_period_ * static_cast<int>(priority) <= next_round_at_;
+    const int reserve = priority == Priority::kPeriodic ? 0
+                        : priority == Priority::kNeeded ? reserve_
+                                                        : reserve_ + 4;
+    const bool leaves_reserve = reserve == 0 || time + token_period_ * reserve <= next_round_at_;
     return leaves_reserve ? std::max(now, time) : kNoDeadline;
   }
 
-  [[nodiscard]] bool try_spend(MonotonicTime now, Priority priority) {
-    if (get_spending_time(now, priority) > now) return false;
+  // Spends one of the `token_count` that the budget must have.
+  [[nodiscard]] bool try_spend(MonotonicTime now, Priority priority, int token_count = 1) {
+    if (get_spending_time(now, priority, token_count) > now) return false;
     spend_token(now);
     return true;
   }
 
   void spend_token(MonotonicTime now) {
-    if (has_surplus(now, 1)) {
+    if (get_surplus(now) != 0) {
       --surplus_;
     } else {
       empty_at_ = get_empty_time(now) + token_period_;
@@ -67,8 +73,8 @@ class PacketBudget {
   static constexpr double kTokensPerInterval = 3.48;
   static constexpr Duration kMaxSurplusLifetime = 10s;
 
-  [[nodiscard]] bool has_surplus(MonotonicTime now, int token_count) const {
-    return surplus_ >= token_count && now < surplus_expires_at_;
+  [[nodiscard]] int get_surplus(MonotonicTime now) const {
+    return now < surplus_expires_at_ ? surplus_ : 0;
   }
   [[nodiscard]] MonotonicTime get_empty_time(MonotonicTime now) const {
     return std::max(empty_at_, now - token_period_ * static_cast<int>(kCapacity));
@@ -80,6 +86,7 @@ class PacketBudget {
   MonotonicTime next_round_at_ = kNoDeadline;
   MonotonicTime surplus_expires_at_;
   int surplus_ = 0;
+  int reserve_ = 0;
 };
 
 }  // namespace sigedge::client

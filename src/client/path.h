@@ -20,7 +20,7 @@ struct Carrier {
 
 // What a phone knows about one proxy, as reached over the flow's carrier.
 struct Path {
-  static constexpr int kMissedRoundsBeforeFailure = 2;
+  static constexpr int kMissesBeforeFailure = 2;
 
   enum class State : std::uint8_t {
     kClosed,
@@ -35,9 +35,9 @@ struct Path {
   std::optional<GatewayOfferFrame> offer;
 
   // Any reply resets these three.
-  std::uint8_t timeout_count = 0;       // Of keepalives and fragments.
-  std::uint8_t missed_round_count = 0;  // Of the rounds in which a keepalive timed out.
-  bool has_missed_round = false;
+  std::uint8_t timeout_count = 0;  // Of keepalives and fragments.
+  std::uint8_t miss_count = 0;     // Of keepalives only.
+  bool is_stale = false;  // It missed one in a silence, which is no evidence against its proxy.
 
   std::uint8_t reply_age = 0;      // In rounds, of the latest keepalive reply.
   std::uint8_t attempt_count = 0;  // Of this round's keepalives since it was last open.
@@ -47,7 +47,7 @@ struct Path {
   // Of the latest challenge. Each keepalive repeats the answer until the path is validated.
   std::optional<std::uint64_t> challenge_token;
   MonotonicTime reply_deadline = kNoDeadline;
-  MonotonicTime retry_at;
+  MonotonicTime probed_at;
 
   [[nodiscard]] bool was_contacted() const { return state != State::kClosed || attempt_count != 0; }
   // Returns whether the proxy has sent a datagram to the phone's current address and carrier.
@@ -58,7 +58,10 @@ struct Path {
   [[nodiscard]] bool is_answering() const {
     return state >= State::kMoved && timeout_count == 0 && !is_unavailable;
   }
-  [[nodiscard]] bool has_failed() const { return missed_round_count >= kMissedRoundsBeforeFailure; }
+  [[nodiscard]] bool needs_repair() const {
+    return state != State::kOpen || miss_count != 0 || is_stale;
+  }
+  [[nodiscard]] bool has_failed() const { return miss_count >= kMissesBeforeFailure; }
   [[nodiscard]] bool is_minority() const { return offer && offer->is_minority; }
   // Returns whether its proxy may be cut off from the rest of the cluster.
   [[nodiscard]] bool is_isolated() const {
@@ -76,9 +79,8 @@ struct Path {
   void request_keepalive(Priority priority) { due = std::min(due, priority); }
 };
 
-// Returns the time from the last of `attempt_count` unanswered attempts until the next.
-inline Duration compute_backoff(Duration timeout, int attempt_count) {
-  return timeout * (1 << std::clamp(attempt_count - 1, 0, 4));
+inline Duration compute_backoff(Duration timeout, int doubling_count) {
+  return timeout * (1 << std::clamp(doubling_count, 0, 10));
 }
 
 }  // namespace sigedge::client

@@ -9,24 +9,20 @@ namespace {
 
 using State = Path::State;
 
-// With this many lost MTU probes, the next one competes with a keepalive on TCP.
-constexpr int kLostProbesBeforeTcp = 2;
 // A proxy that the phone cannot reach is reported as failed for this many rounds.
 constexpr int kFailureRoundCount = 10;
-// In each round, of a route that the phone needs as its first or second.
-constexpr int kMaxRetryCount = 2;
-// A keepalive reply is evidence about the phone's address and network for this long.
+// A keepalive reply is evidence that the route works for this long.
 constexpr Duration kEvidenceLifetime = 2s;
+constexpr Duration kMaxPlanDelay = 1400ms;
 
 // Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
-bool is_reply(const FrameList& frames) {
-  return std::ranges::any_of(frames, [&](const Frame& frame) {
-    return std::holds_alternative<AckFrame>(frame) || std::holds_alternative<RefusalFrame>(frame) ||
-           std::holds_alternative<KeepaliveReplyFrame>(frame) ||
-           std::holds_alternative<PathChallengeFrame>(frame) ||
-           std::holds_alternative<UnavailableFrame>(frame) ||
-           std::holds_alternative<GatewayOfferFrame>(frame);
-  });
+bool is_reply(const Frame& frame) {
+  return std::holds_alternative<AckFrame>(frame) || std::holds_alternative<RefusalFrame>(frame) ||
+         std::holds_alternative<KeepaliveReplyFrame>(frame) ||
+         std::holds_alternative<PathChallengeFrame>(frame) ||
+         std::holds_alternative<UnavailableFrame>(frame) ||
+         std::holds_alternative<MtuProbeFrame>(frame) ||
+         std::holds_alternative<GatewayOfferFrame>(frame);
 }
 
 void increment_count(std::uint8_t& count) { count = std::min(count + 1, UINT8_MAX); }
@@ -35,46 +31,50 @@ void increment_count(std::uint8_t& count) { count = std::min(count + 1, UINT8_MA
 
 void PathModel::inherit_state(const PathModel& previous) {
   interval_.inherit_state(previous.interval_);
-  if (previous.count_answering_paths() == 0) return;
-  carrier_ = previous.carrier_;
-  lost_probe_count_ = previous.lost_probe_count_;
+  if (previous.count_answering_paths() != 0) carrier_ = previous.carrier_;
 }
 
 bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier,
                                 const FrameList& frames) {
   Path& path = route.path;
-  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
-  const auto* challenge = find_frame<PathChallengeFrame>(frames);
   if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) path.offer = *offer;
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
     interval_.set_min_interval(policy->min_interval);
   }
   if (find_frame<LossNoticeFrame>(frames) != nullptr) record_large_message_loss();
+  if (find_frame<OverloadFrame>(frames) != nullptr) {
+    overloaded_until_ = now + interval_.get_interval() + timing::kSendTimeout;
+  }
   if (find_frame<MtuProbeFrame>(frames) != nullptr) {
-    size_check_ = Priority::kNone;
-    size_deadline_ = kNoDeadline;
-    lost_probe_count_ = 0;
-    const bool was_on_tcp = carrier_.transport == Transport::kTcp;
-    change_carrier({Transport::kUdp, carrier_.ip_version});
-    if (was_on_tcp) path.due = Priority::kPeriodic;
+    validated_at_ = now;
+    if (carrier_.record_mtu_reply()) revalidate_paths(&route);
   }
-  if (!is_reply(frames)) {
-    idle_since_ = now;
-    return false;
-  }
-  const bool is_new_carrier = carrier != carrier_;
-  if (is_new_carrier && carrier.transport == Transport::kTcp &&
-      (challenge != nullptr || reply != nullptr))
+  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
+  // An attempt's SYN has been followed by its keepalive.
+  if (reply != nullptr && carrier.transport == Transport::kTcp && carrier_.is_on_udp()) {
     budget_.spend_token(now);
-  if (!record_reply(now, route, carrier, challenge != nullptr || reply != nullptr)) return false;
+  }
+  const MonotonicTime idle_since = std::exchange(idle_since_, now);
+  if (std::ranges::none_of(frames, is_reply) || !record_reply(now, route, carrier)) return false;
+
   const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
   if (is_unavailable || reply != nullptr || find_frame<AckFrame>(frames) != nullptr) {
-    path.is_unavailable = is_unavailable;
+    const bool was_unavailable = std::exchange(path.is_unavailable, is_unavailable);
+    // The proxy of a phone's last route names a substitute.
+    if (is_unavailable && !was_unavailable && reply == nullptr && count_answering_paths() == 0) {
+      needs_plan_ = true;
+      path.request_keepalive(Priority::kNeeded);
+    }
   }
-  if (challenge != nullptr) record_challenge(now, route, *challenge);
-  idle_since_ = now;
-  if (challenge != nullptr) return false;
-
+  if (const auto* challenge = find_frame<PathChallengeFrame>(frames)) {
+    if (challenge->is_address_change && path.state == State::kOpen && carrier_.is_on_udp()) {
+      if (idle_since != kNoDeadline) interval_.handle_address_change(now - idle_since);
+      round_deadline_ = std::min(round_deadline_, now + get_round_period());
+      revalidate_paths();
+    }
+    record_challenge(now, route, *challenge);
+    return false;
+  }
   if (reply != nullptr) {
     path.is_probing = false;
     path.reply_deadline = kNoDeadline;
@@ -89,25 +89,32 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     // A proxy that starts answers before its trunks are open, so the opening continues.
     path.state = is_unavailable && path.state < State::kMoved ? State::kOpening : State::kOpen;
     if (path.state == State::kOpen) path.attempt_count = 0;
+    if (path.due == Priority::kPeriodic) path.due = Priority::kNone;
     has_connected_ |= !is_unavailable;
   }
+  // In a partition, each side reports the other as lost.
+  const bool is_trusted =
+      !path.is_isolated() || std::ranges::none_of(routes_, [](const Route& other) {
+        return other.path.is_answering() && !other.path.is_isolated();
+      });
   // A round's later plans answer reports of timeouts that its first reply may have refuted. An
   // unprompted plan is that of a draining proxy.
-  if (!is_trusted(route) || (reply != nullptr && !needs_plan_)) return false;
-  return is_validated || find_frame<RoutesFrame>(frames) != nullptr ||
-         find_frame<RoutePlanFrame>(frames) != nullptr;
+  return is_trusted && (reply != nullptr ? is_validated && needs_plan_
+                                         : find_frame<RoutesFrame>(frames) != nullptr);
 }
 
 void PathModel::record_plan(const RoutePlanFrame* plan,
                             const std::optional<GatewayOfferFrame>& offer) {
   if (plan != nullptr) planned_count_ = plan->route_count;
+  has_capacity_ = plan == nullptr || plan->has_capacity;
   needs_plan_ = false;
+  const bool is_sender_isolated = Path{.offer = offer}.is_isolated();
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     Route& route = routes_[index];
     Path& path = route.path;
     route.is_planned = index < planned_count_;
     // Proxies normally offer the same gateways, and one that differs says so at the next message.
-    if (get_standing(route) == Standing::kWorking && offer && !Path{.offer = offer}.is_isolated()) {
+    if (get_standing(route) == Standing::kWorking && offer && !is_sender_isolated) {
       path.offer = offer;
     }
     const bool is_lost =
@@ -116,7 +123,9 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
       if (path.state == State::kOpen) continue;
       if (path.attempt_count == 0) path.request_keepalive(Priority::kNeeded);
       // A proxy that may be cut off plans one that it takes for lost, which deserves no retry.
-      if (is_lost) path.missed_round_count = Path::kMissedRoundsBeforeFailure;
+      if (is_lost) path.miss_count = Path::kMissesBeforeFailure;
+    } else if (is_lost && is_sender_isolated) {
+      path.timeout_count = path.miss_count = Path::kMissesBeforeFailure;
     } else if (is_lost) {
       path = {};
     } else if (path.state == State::kClosed) {
@@ -131,23 +140,24 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
   if (get_standing(route) == Standing::kSpare && path.reply_deadline == kNoDeadline &&
       !search_.is_silent())
     return;
-  const bool was_opening = path.is_probing && path.state != State::kOpen;
-  const bool is_accepted = record_reply(now, route, carrier, /*may_change_carrier=*/true);
-  path = {.rtt = path.rtt, .state = State::kOpening, .due = path.due};
-  if (is_accepted && (was_opening || count_working_routes() < required_count_)) {
-    route.is_planned = true;
-    path.request_keepalive(Priority::kNeeded);
+  const bool is_awaited = search_.is_silent() || (path.is_probing && path.state != State::kOpen);
+  if (is_new_epoch) {
+    record_epoch(now, route.entry.epoch);
+    path = {.rtt = path.rtt, .state = State::kOpening, .due = path.due};
   }
-  if (is_new_epoch) record_epoch(now, route.entry.epoch);
+  if (record_reply(now, route, carrier) &&
+      (is_awaited || count_working_routes() < required_count_)) {
+    route.is_planned = true;
+    path.due = Priority::kNeeded;
+  }
 }
 
 void PathModel::record_move(Route& moved) {
   needs_plan_ = true;
   for (Route& route : routes_) {
-    if (&route == &moved || route.entry.address != moved.entry.address || !route.is_planned)
-      continue;
-    route.path = {.timeout_count = 1, .missed_round_count = Path::kMissedRoundsBeforeFailure};
-    moved.is_planned = true;
+    if (&route == &moved || route.entry.address != moved.entry.address) continue;
+    moved.is_planned |= std::exchange(route.is_planned, false);
+    route.path = {};
   }
 }
 
@@ -169,8 +179,7 @@ void PathModel::record_prompt(MonotonicTime now, Route* sender, const Epoch& epo
 void PathModel::record_fragment_sent(MonotonicTime now, Route& route) {
   Path& path = route.path;
   if (path.reply_deadline != kNoDeadline) return;
-  path.reply_deadline = std::max(now + path.get_probe_timeout(2 * path.rtt.get_timeout(0)),
-                                 now + path.get_probe_timeout());
+  path.reply_deadline = now + std::max(path.get_probe_timeout(), 2 * path.rtt.get_timeout(0));
   // After a keepalive reply, a stalled gateway explains a missing acknowledgement better.
   if (path.reply_age == 0) {
     path.reply_deadline = std::max(path.reply_deadline, validated_at_ + kEvidenceLifetime);
@@ -178,26 +187,19 @@ void PathModel::record_fragment_sent(MonotonicTime now, Route& route) {
   next_deadline_ = std::min(next_deadline_, path.reply_deadline);
 }
 
-void PathModel::record_large_message_loss() {
-  if (carrier_.transport == Transport::kUdp)
-    size_check_ =
-        std::min(size_check_, lost_probe_count_ < kLostProbesBeforeTcp ? Priority::kNeeded
-                                                                       : Priority::kPeriodic);
-}
-
 void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
   record_timeouts(now);
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     Path& path = routes_[index].path;
     routes_[index].is_planned |= index < required_count_;
-    path.timeout_count = path.missed_round_count = 0;
+    path.timeout_count = path.miss_count = 0;
     path.reply_deadline = kNoDeadline;
   }
   revalidate_paths();
   search_.record_network_change(now);
-  size_check_ = Priority::kOptional;
-  size_deadline_ = idle_since_ = kNoDeadline;
-  if (carrier_.transport == Transport::kUdp) lost_probe_count_ = 0;
+  carrier_.record_network_change();
+  idle_since_ = kNoDeadline;
+  overloaded_until_ = {};
   // The random phase spreads the keepalives of phones that connect or wake together.
   round_deadline_ = now + random.generate_duration(1us, get_round_period());
   budget_.start_round(now, interval_.get_interval(), round_deadline_);
@@ -206,34 +208,28 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
 
 // Returns false if the reply came on a carrier that the flow does not change to. Answering its
 // challenge would move the proxy's downlink there.
-bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier,
-                             bool may_change_carrier) {
-  if (carrier != carrier_) {
-    const Transport best =
-        lost_probe_count_ >= kLostProbesBeforeTcp ? Transport::kTcp : Transport::kUdp;
-    const bool is_better = carrier.transport == best && carrier_.transport != best;
-    if (!may_change_carrier ||
-        !(is_better || (search_.is_silent() && search_.accept_other_carrier(now, route, carrier))))
-      return false;
-    change_carrier(carrier);
+bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier) {
+  if (carrier_.record_reply(route.entry.proxy_id, carrier, search_.is_silent(),
+                            search_.is_new_network())) {
+    revalidate_paths();
   }
-  // Timeouts during a silence are no evidence against a proxy, and its NAT mapping needs a refresh.
-  // If a round's own reply ends it, the others are probably just as late.
-  const bool is_late_reply = may_change_carrier && !search_.has_attempted();
-  if (std::exchange(search_, {}).is_silent()) {
+  if (carrier != get_carrier()) return false;
+  // Timeouts during a silence are no evidence against a proxy. A round that has waited for its end
+  // refreshes the NAT mappings, and otherwise a repair does.
+  if (const PathSearch search = std::exchange(search_, {}); search.is_silent()) {
+    const bool is_idle = search.has_round() && !search.is_urgent();
+    const bool skips_round = is_idle && round_deadline_ - now <= get_round_period() / 2;
     for (Route& other : routes_) {
-      if (!other.is_planned || &other == &route) continue;
-      other.path.timeout_count = std::min<std::uint8_t>(other.path.timeout_count, 1);
-      other.path.has_missed_round = false;
-      if (std::exchange(other.path.missed_round_count, 0) != 0 && !other.path.is_probing &&
-          !(is_late_reply && other.path.state == State::kOpen)) {
-        other.path.request_keepalive(Priority::kNeeded);
-      }
+      Path& path = other.path;
+      if (skips_round && path.due == Priority::kPeriodic) path.due = Priority::kNone;
+      if (!other.is_planned) continue;
+      path.timeout_count = std::min<std::uint8_t>(path.timeout_count, is_idle ? 0 : 1);
+      path.is_stale |= std::exchange(path.miss_count, 0) != 0 && !search.has_round();
     }
   }
   Path& path = route.path;
-  path.timeout_count = path.missed_round_count = 0;
-  path.has_missed_round = false;
+  path.timeout_count = path.miss_count = 0;
+  path.is_stale = false;
   if (!path.is_probing) path.reply_deadline = kNoDeadline;
   return true;
 }
@@ -243,15 +239,6 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
   Path& path = route.path;
   // Each datagram in flight gets the same challenge.
   if (path.is_probing && path.challenge_token == challenge.token) return;
-  if (challenge.is_address_change && path.state == State::kOpen &&
-      carrier_.transport == Transport::kUdp) {
-    if (idle_since_ != kNoDeadline) interval_.handle_address_change(now - idle_since_);
-    round_deadline_ = std::min(round_deadline_, now + get_round_period());
-    // Just after a reply through another route, only this one's NAT mapping has expired.
-    if (now > validated_at_ + path.get_probe_timeout() || path.reply_age == 0) {
-      revalidate_paths();
-    }
-  }
   const Change change =
       challenge.is_address_change && !path.challenge_token ? Change::kAddress : Change::kAnswer;
   route.is_planned |= path.state == State::kClosed;
@@ -272,81 +259,51 @@ bool PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
 }
 
 void PathModel::record_timeouts(MonotonicTime now) {
+  if (carrier_.record_timeout(now)) {
+    revalidate_paths(routes_.find_route(carrier_.get_fallback_proxy()));
+    if (!carrier_.is_on_udp()) budget_.add_change(now, Change::kAnswer);
+  }
   bool has_timeout = false;
-  bool has_lost_keepalive = false;
+  bool has_failure = false;
   for (Route& route : routes_) {
     Path& path = route.path;
     if (path.reply_deadline > now) continue;
     has_timeout = true;
-    has_lost_keepalive |= path.is_probing;
     path.reply_deadline = idle_since_ = kNoDeadline;
     increment_count(path.timeout_count);
-    if (std::exchange(path.is_probing, false) && !std::exchange(path.has_missed_round, true)) {
-      increment_count(path.missed_round_count);
-    }
+    if (!std::exchange(path.is_probing, false)) continue;
+    increment_count(path.miss_count);
+    has_failure |= path.miss_count == Path::kMissesBeforeFailure;
     if (path.has_failed()) route.observed_address = {};
   }
-  if (size_deadline_ <= now) {
-    size_deadline_ = kNoDeadline;
-    const bool continues =
-        carrier_.transport == Transport::kUdp && lost_probe_count_ < kLostProbesBeforeTcp;
-    size_check_ = continues ? Priority::kNeeded : Priority::kNone;
-    if (continues) ++lost_probe_count_;
-  }
   if (!has_timeout) return;
-  bool is_silent = true;
-  for (Route& route : routes_) {
-    Path& path = route.path;
-    if (!path.has_replied() || path.timeout_count != 0) continue;
-    is_silent = false;
-    // Its plan was ignored in favour of a route that has now timed out.
-    if (needs_plan_ && path.is_isolated() && is_trusted(route) && !path.is_probing) {
-      path.request_keepalive(Priority::kNeeded);
+  const auto replying = std::ranges::find_if(routes_, [](const Route& route) {
+    return route.path.has_replied() && route.path.timeout_count == 0;
+  });
+  if (replying == routes_.end()) {
+    // Without a second route, the first spare one is the takeover's.
+    if (required_count_ == 1 && !search_.is_silent() && routes_.size() > 1) {
+      routes_[routes_[0].path.timeout_count != 0 ? 1 : 0].path.request_keepalive(Priority::kNeeded);
     }
+    return search_.start_search(now);
   }
-  if (!is_silent) return;
-  // If keepalives are lost too, then lost MTU probes say nothing about their size.
-  if (has_lost_keepalive && carrier_.transport == Transport::kUdp &&
-      size_deadline_ != kNoDeadline) {
-    size_deadline_ = kNoDeadline;
-    lost_probe_count_ = 0;
-  }
-  search_.start_search(now);
-}
-
-void PathModel::change_carrier(Carrier carrier) {
-  if (std::exchange(carrier_, carrier) == carrier) return;
-  revalidate_paths();
-  // UDP may only have been the first to answer after an outage.
-  const bool is_too_small =
-      carrier.transport == Transport::kUdp && lost_probe_count_ >= kLostProbesBeforeTcp;
-  size_check_ = is_too_small ? Priority::kNeeded : Priority::kNone;
-  size_deadline_ = kNoDeadline;
+  // A required route needs a substitute, or the round has had no plan that it could trust.
+  needs_plan_ |= has_failure && has_capacity_ && count_intact_routes() < required_count_;
+  if (needs_plan_ && is_idle()) replying->path.request_keepalive(Priority::kNeeded);
 }
 
 // The required routes are validated at once, and the others if the next plan keeps them.
-void PathModel::revalidate_paths() {
+void PathModel::revalidate_paths(Route* first_route) {
   for (Route& route : routes_) {
     Path& path = route.path;
     path.state = path.state >= State::kMoved ? State::kMoved : State::kClosed;
     path.challenge_token.reset();
     path.attempt_count = 0;
-    path.retry_at = {};
     path.is_probing = false;
     path.has_free_answer = true;
   }
   needs_plan_ = true;
-}
-
-// In a partition, each side reports the other as lost.
-bool PathModel::is_trusted(const Route& route) const {
-  return !route.path.is_isolated() || std::ranges::none_of(routes_, [](const Route& other) {
-    return other.path.is_answering() && !other.path.is_isolated();
-  });
-}
-
-std::size_t PathModel::count_answering_paths() const {
-  return std::ranges::count_if(routes_, &Path::is_answering, &Route::path);
+  if (first_route != nullptr) first_route->path.due = Priority::kNeeded;
 }
 
 std::size_t PathModel::count_working_routes() const {
@@ -355,196 +312,148 @@ std::size_t PathModel::count_working_routes() const {
   });
 }
 
+std::size_t PathModel::count_intact_routes() const {
+  return std::ranges::count_if(
+      routes_, [](const Route& route) { return route.is_planned && !route.path.needs_repair(); });
+}
+
+bool PathModel::is_idle() const {
+  return std::ranges::none_of(routes_, [](const Route& route) {
+    return route.path.is_probing || route.path.due == Priority::kPeriodic;
+  });
+}
+
 void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                                    PathOutput& output) {
   record_timeouts(now);
   if (round_deadline_ <= now) start_round(now);
-  next_deadline_ = round_deadline_;
-  if (const auto fallback = search_.take_fallback(now, next_deadline_)) {
-    change_carrier(fallback->carrier);
-    if (Route* route = routes_.find_route(fallback->proxy_id))
-      route->path.due = Priority::kPeriodic;
-  }
-  open_required_routes(now);
-
+  PathContext context{now,
+                      routes_,
+                      budget_,
+                      output,
+                      get_round_period(),
+                      has_pending_messages,
+                      options_.has_tcp_fallback && now >= overloaded_until_,
+                      round_deadline_};
+  budget_.set_reserve(
+      context.is_due(search_.get_outage_time()) ? 0 : std::min(count_intact_routes(), kRouteCount));
+  repair_routes(context);
   // The route that has not replied for longest is asked first, so that they take turns.
   RouteIndexes indexes = rank_routes(routes_);
   std::ranges::stable_sort(indexes, {}, [&](std::uint8_t index) {
     const Path& path = routes_[index].path;
-    return std::tuple(path.state != State::kOpen, path.is_isolated(), -path.reply_age);
+    return std::tuple(path.due == Priority::kPeriodic, path.state != State::kOpen,
+                      path.is_isolated(), -path.reply_age);
   });
-  // Retransmissions try each route for free, so the round leaves its tokens to the search.
-  const bool defers_round =
-      search_.is_silent() && has_pending_messages && carrier_.transport == Transport::kUdp;
-  for (const std::uint8_t index : indexes) {
-    const Path& path = routes_[index].path;
-    if (!defers_round || path.due != Priority::kPeriodic || path.state != State::kOpen)
-      serve_route(now, routes_[index], output);
+  for (const std::uint8_t index : indexes) serve_route(context, routes_[index]);
+  carrier_.send_due_probe(context, is_idle() && !search_.is_silent());
+  if (search_.is_silent() && !carrier_.has_fallback()) {
+    search_.send_due_attempt(context, get_carrier());
   }
-
-  if (!search_.is_silent()) {
-    check_size(now, output);
-  } else if (has_pending_messages || search_.is_admitted() || search_.is_new_network() ||
-             std::ranges::none_of(routes_, &Path::is_probing, &Route::path)) {
-    const PathSearch::Context context{now,
-                                      options_,
-                                      routes_,
-                                      output,
-                                      budget_,
-                                      carrier_,
-                                      interval_.get_interval(),
-                                      has_pending_messages};
-    if (const auto attempt = search_.take_attempt(context, next_deadline_)) {
-      attempt->route != nullptr
-          ? send_probe(now, *attempt->route, attempt->carrier, TrafficClass::kKeepalive, output)
-          : output.send_discovery(now, attempt->carrier);
-    }
-  }
-  next_deadline_ = std::min(next_deadline_, size_deadline_);
-  for (const Route& route : routes_) {
-    next_deadline_ = std::min(next_deadline_, route.path.reply_deadline);
-  }
+  for (const Route& route : routes_) context.is_due(route.path.reply_deadline);
+  next_deadline_ = context.deadline;
 }
 
 void PathModel::start_round(MonotonicTime now) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
   budget_.start_round(now, interval_.get_interval(), round_deadline_);
-  search_.record_round();
+  search_.record_round(now);
+  carrier_.record_round();
   needs_plan_ = true;
-  if (lost_probe_count_ != 0) {
-    size_check_ = std::min(size_check_, Priority::kOptional);
-  } else if (carrier_.transport == Transport::kTcp) {
-    size_check_ = Priority::kNeeded;  // TCP may only have been the first to answer.
-  }
   routes_.remove_unused_routes();
-  // A silent flow leaves one keepalive to the search.
-  std::size_t keepalive_count = search_.is_silent() ? kRouteCount - 1 : kRouteCount;
+  std::size_t keepalive_count = 0;
   for (const std::uint8_t index : rank_routes(routes_)) {
     Path& path = routes_[index].path;
     if (get_standing(routes_[index]) == Standing::kSpare) {
-      if (path.has_failed() && ++path.missed_round_count > kFailureRoundCount) path = {};
-    } else if (keepalive_count != 0) {
-      --keepalive_count;
+      if (path.has_failed() && ++path.miss_count > kFailureRoundCount) path = {};
+    } else if (++keepalive_count <= kRouteCount) {
       path.request_keepalive(Priority::kPeriodic);
     }
     increment_count(path.reply_age);
+    path.is_stale = false;
     path.attempt_count = 0;
-    path.has_missed_round = false;
     path.has_free_answer = true;
   }
 }
 
-// This is the only retry while a route works.
-void PathModel::open_required_routes(MonotonicTime now) {
-  std::size_t open_count = std::ranges::count_if(routes_, [](const Route& route) {
-    return route.is_planned && route.path.state == State::kOpen && !route.path.has_failed();
-  });
-  const std::size_t missed_count = std::ranges::count_if(routes_, [](const Route& route) {
-    return route.is_planned && route.path.state == State::kOpen &&
-           route.path.missed_round_count == 1;
-  });
+// These are the only retries while a route works: one for each route that the phone needs as its
+// first or second. After a silence, the third one's NAT mapping needs a refresh too.
+void PathModel::repair_routes(PathContext& context) {
+  // If one reply was late, a missing one may be too.
+  Duration timeout = Path{}.get_probe_timeout();
+  for (const Route& route : routes_) {
+    if (route.path.reply_age == 0) timeout = route.path.get_probe_timeout(timeout);
+  }
+  std::size_t count = count_intact_routes();
   for (const std::uint8_t index : rank_routes(routes_)) {
     Path& path = routes_[index].path;
-    if (!routes_[index].is_planned || path.state == State::kOpen) continue;
-    const bool is_first = path.timeout_count == 0 && !path.is_unavailable;
-    // One missed keepalive of an open route justifies a first attempt, but no retry.
-    if (open_count++ >= required_count_ + (is_first ? missed_count : 0) || path.is_probing)
+    if (!routes_[index].is_planned || !path.needs_repair()) continue;
+    const bool is_open = path.state == State::kOpen;
+    if ((count++ >= required_count_ && !(path.is_stale && has_capacity_)) || path.is_probing)
       continue;
-    const bool may_retry = !search_.is_silent() && !path.has_failed() &&
-                           (path.is_unavailable || path.attempt_count <= kMaxRetryCount);
-    if (!is_first && !may_retry) continue;
-    if (path.retry_at > now) {
-      next_deadline_ = std::min(next_deadline_, path.retry_at);
-    } else {
-      path.request_keepalive(path.attempt_count < 2 ? Priority::kNeeded : Priority::kOptional);
+    const bool is_first = !is_open && path.attempt_count == 0 && path.timeout_count == 0;
+    const bool may_retry =
+        !search_.is_silent() && !path.has_failed() && (!is_open || (has_capacity_ && is_idle()));
+    const MonotonicTime retry_at =
+        path.probed_at + compute_backoff(timeout, path.attempt_count - 2);
+    if (is_first || (may_retry && context.is_due(retry_at))) {
+      path.request_keepalive(path.is_unavailable ? Priority::kOptional : Priority::kNeeded);
     }
   }
 }
 
-void PathModel::serve_route(MonotonicTime now, Route& route, PathOutput& output) {
+void PathModel::serve_route(PathContext& context, Route& route) {
   Path& path = route.path;
   if (path.is_probing) return;
+  const std::size_t working_count = count_working_routes();
   // A route that is no longer planned stays open until enough others work (I9).
-  if (!route.is_planned && path.state != State::kClosed &&
-      count_working_routes() >= required_count_) {
-    if (path.timeout_count == 0 && try_spend(now, std::min(path.due, Priority::kNeeded))) {
-      output.send_close(route);
+  if (!route.is_planned && path.state != State::kClosed && working_count >= required_count_) {
+    if (path.timeout_count == 0 && (path.state >= State::kMoved || path.challenge_token) &&
+        context.try_spend(std::min(path.due, Priority::kNeeded))) {
+      context.output.send_close(route);
     }
-    const bool has_missed_round = path.missed_round_count != 0;
+    const bool has_miss = path.miss_count != 0;
     path = {.rtt = path.rtt};
-    if (has_missed_round) path.missed_round_count = Path::kMissedRoundsBeforeFailure;
+    if (has_miss) path.miss_count = Path::kMissesBeforeFailure;
     return;
   }
   const bool is_periodic = path.due == Priority::kPeriodic;
   // The plan may drop this route, and only its absence calls for another reply.
-  if (is_periodic && needs_plan_ && std::ranges::any_of(routes_, &Path::is_probing, &Route::path)) {
+  if (is_periodic && needs_plan_ &&
+      (search_.has_round() || std::ranges::any_of(routes_, &Path::is_probing, &Route::path))) {
     return;
   }
-  if (!try_spend(now, path.due)) return;
-  if (is_periodic && !needs_plan_ && get_standing(route) == Standing::kWorking) {
-    path.due = Priority::kNone;
-    return output.send_keepalive(now, route,
-                                 {carrier_, TrafficClass::kKeepalive, /*is_quiet=*/true});
-  }
-  TrafficClass traffic_class = TrafficClass::kPathCheck;
-  if (path.state == State::kOpen && is_periodic) {
-    traffic_class = TrafficClass::kKeepalive;
-  } else if (path.state == State::kClosed && count_working_routes() >= required_count_) {
-    traffic_class = TrafficClass::kNewRoute;
-  }
-  send_probe(now, route, carrier_, traffic_class, output);
-  // The next route's keepalive costs nothing more if it asks too, and its NAT mapping is aging.
-  const bool has_successor = std::ranges::any_of(
-      routes_, [](const Route& other) { return other.path.due == Priority::kPeriodic; });
-  if (is_periodic && has_successor && path.rtt.has_estimate()) {
-    path.reply_deadline =
-        now + std::min(path.get_probe_timeout(path.rtt.get_timeout(0)), get_round_period() / 3);
-  }
-}
-
-// Works towards UDP if that carries full-size datagrams, and towards TCP if not. Successive probes
-// take different routes, so that one congested proxy proves nothing.
-void PathModel::check_size(MonotonicTime now, PathOutput& output) {
-  if (!options_.has_tcp_fallback || size_check_ == Priority::kNone ||
-      size_deadline_ != kNoDeadline || needs_plan_) {
-    return;
-  }
-  RouteIndexes indexes = rank_routes(routes_);
-  while (!indexes.empty() && get_standing(routes_[indexes.back()]) != Standing::kWorking) {
-    indexes.pop_back();
-  }
-  const bool tries_tcp =
-      carrier_.transport == Transport::kUdp && lost_probe_count_ >= kLostProbesBeforeTcp;
-  // Without the probe beside it, TCP always wins. An idle phone leaves both to a later round.
-  if (tries_tcp && size_check_ == Priority::kOptional &&
-      budget_.get_spending_time(now, size_check_, /*token_count=*/2) > now) {
-    return;
-  }
-  if (indexes.empty() || !try_spend(now, size_check_)) return;
-  Route& route = routes_[indexes[lost_probe_count_ % indexes.size()]];
-  // If the proxy answers on TCP but not this probe, then the size was the cause of the losses. A
-  // message that waits for TCP gets the last token.
-  if (!tries_tcp || try_spend(now, size_check_)) output.send_mtu_probe(route);
-  if (tries_tcp) output.send_keepalive(now, route, {{Transport::kTcp, carrier_.ip_version}});
-  size_deadline_ = now + route.path.get_probe_timeout(route.path.rtt.get_timeout(0) + 100ms);
-}
-
-void PathModel::send_probe(MonotonicTime now, Route& route, Carrier carrier,
-                           TrafficClass traffic_class, PathOutput& output) {
-  Path& path = route.path;
+  if (!context.try_spend(path.due)) return;
   path.due = Priority::kNone;
-  path.is_probing = true;
-  increment_count(path.attempt_count);
-  path.reply_deadline = now + path.get_probe_timeout();
-  path.retry_at = now + compute_backoff(path.get_probe_timeout(), path.attempt_count);
-  output.send_keepalive(now, route,
-                        {.carrier = carrier,
-                         .traffic_class = traffic_class,
-                         .report = needs_plan_ ? std::optional(make_report()) : std::nullopt});
+  PathOutput::Keepalive keepalive{get_carrier()};
+  if (path.state == State::kOpen && is_periodic) {
+    keepalive.traffic_class = TrafficClass::kKeepalive;
+    // No gateway reports a proxy that only phones cannot reach, so without a third route, each one
+    // has to reply.
+    keepalive.is_quiet = !needs_plan_ && get_standing(route) == Standing::kWorking &&
+                         (working_count >= kRouteCount || !has_capacity_);
+  } else if (path.state == State::kClosed && working_count >= required_count_) {
+    keepalive.traffic_class = TrafficClass::kNewRoute;
+  }
+  if (!keepalive.is_quiet) {
+    path.reply_deadline = context.now + path.get_probe_timeout();
+    // The rest of the round waits for a plan that may be in a queue, while their NAT mappings age.
+    if (is_periodic && needs_plan_ && !is_idle() && path.rtt.has_estimate()) {
+      const Duration period = context.round_period;
+      path.reply_deadline = std::max(
+          round_deadline_ - period + std::min(kMaxPlanDelay, period / 5),
+          context.now + std::min(path.get_probe_timeout(path.rtt.get_timeout(0)), period / 3));
+    }
+    path.is_probing = true;
+    increment_count(path.attempt_count);
+    path.probed_at = context.now;
+  }
+  context.output.send_keepalive(context.now, route, keepalive);
 }
 
-RouteReportFrame PathModel::make_report() const {
+std::optional<RouteReportFrame> PathModel::make_report() const {
+  if (!needs_plan_) return std::nullopt;
   RouteReportFrame report;
   for (const Route& route : routes_) {
     const Path& path = route.path;
@@ -555,12 +464,6 @@ RouteReportFrame PathModel::make_report() const {
     }
   }
   return report;
-}
-
-bool PathModel::try_spend(MonotonicTime now, Priority priority) {
-  if (budget_.try_spend(now, priority)) return true;
-  next_deadline_ = std::min(next_deadline_, budget_.get_spending_time(now, priority));
-  return false;
 }
 
 }  // namespace sigedge::client

@@ -2,6 +2,7 @@
 
 #include "base/random_source.h"
 #include "client/adaptive_interval.h"
+#include "client/path_carrier.h"
 #include "client/path_ranking.h"
 #include "client/path_search.h"
 
@@ -10,7 +11,7 @@ namespace sigedge::client {
 // Keeps open the routes that the cluster has planned for one flow. A round sends each one
 // keepalive, in turn: they ask for a reply and a plan until one has come, and the rest are quiet.
 // The record_* methods only record evidence, and send_due_datagrams() decides
-// (journal/1000-three-routes.md).
+// (journal/1000-three-routes.md, journal/1260-repair-and-search.md).
 class PathModel {
  public:
   // The reference arguments must outlive the PathModel.
@@ -20,14 +21,14 @@ class PathModel {
         routes_(routes),
         budget_(budget),
         interval_(policy.interval),
-        carrier_{.ip_version = ip_version},
+        carrier_({.ip_version = ip_version}),
         required_count_(policy.has_standby ? 2 : 1) {}
 
   // Continues with what `previous` has learned about the phone's network.
   void inherit_state(const PathModel& previous);
 
   // Call it before the first datagram.
-  void set_initial_carrier(Carrier carrier) { carrier_ = carrier; }
+  void set_initial_carrier(Carrier carrier) { carrier_ = CarrierSelector(carrier); }
 
   // `frames` are those of an accepted datagram from `route`. Returns whether to follow its plan.
   bool record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
@@ -42,46 +43,48 @@ class PathModel {
   void record_prompt(MonotonicTime now, Route* sender, const Epoch& epoch);
   void record_fragment_sent(MonotonicTime now, Route& route);
   // A message was lost, possibly because of its size.
-  void record_large_message_loss();
+  void record_large_message_loss() { carrier_.record_large_message_loss(); }
   void record_network_change(MonotonicTime now, RandomSource& random);
 
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages, PathOutput& output);
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
 
+  // Returns the request for a plan that a keepalive carries, unless the round has one.
+  [[nodiscard]] std::optional<RouteReportFrame> make_report() const;
   PathSearch& get_search() { return search_; }
   [[nodiscard]] const PathSearch& get_search() const { return search_; }
   [[nodiscard]] PeerRoutes get_message_routes() const {
     return select_message_routes(routes_, required_count_ > 1, search_.is_silent(),
-                                 carrier_.transport);
+                                 get_carrier().transport);
   }
   [[nodiscard]] const AdaptiveInterval& get_interval() const { return interval_; }
   [[nodiscard]] KeepalivePolicy get_policy() const {
     return {interval_.get_max_interval(), required_count_ > 1};
   }
-  [[nodiscard]] Carrier get_carrier() const { return carrier_; }
-  [[nodiscard]] std::size_t count_answering_paths() const;
+  [[nodiscard]] Carrier get_carrier() const { return carrier_.get_carrier(); }
+  [[nodiscard]] std::size_t count_answering_paths() const {
+    return std::ranges::count_if(routes_, &Path::is_answering, &Route::path);
+  }
+  [[nodiscard]] MonotonicTime get_silence_deadline() const {
+    return std::max(overloaded_until_, search_.get_silence_deadline(options_.silence_timeout));
+  }
   [[nodiscard]] bool has_connected() const { return has_connected_; }
 
  private:
-  bool record_reply(MonotonicTime now, Route& route, Carrier carrier, bool may_change_carrier);
+  bool record_reply(MonotonicTime now, Route& route, Carrier carrier);
   void record_challenge(MonotonicTime now, Route& route, const PathChallengeFrame& challenge);
   // Returns whether no datagram has had `epoch` before. Only then does it add to the budget.
   bool record_epoch(MonotonicTime now, const Epoch& epoch);
   void record_timeouts(MonotonicTime now);
-  void change_carrier(Carrier carrier);
-  void revalidate_paths();
-  [[nodiscard]] bool is_trusted(const Route& route) const;
+  void revalidate_paths(Route* first_route = nullptr);
   [[nodiscard]] std::size_t count_working_routes() const;
+  [[nodiscard]] std::size_t count_intact_routes() const;
+  // Returns whether no keepalive awaits a reply or its turn in the round.
+  [[nodiscard]] bool is_idle() const;
 
   void start_round(MonotonicTime now);
-  void open_required_routes(MonotonicTime now);
-  void serve_route(MonotonicTime now, Route& route, PathOutput& output);
-  void check_size(MonotonicTime now, PathOutput& output);
-  void send_probe(MonotonicTime now, Route& route, Carrier carrier, TrafficClass traffic_class,
-                  PathOutput& output);
-  [[nodiscard]] RouteReportFrame make_report() const;
-  // If the budget cannot pay yet, arms the timer for when it can.
-  bool try_spend(MonotonicTime now, Priority priority);
+  void repair_routes(PathContext& context);
+  void serve_route(PathContext& context, Route& route);
   [[nodiscard]] Duration get_round_period() const {
     return timing::compute_round_period(interval_.get_interval());
   }
@@ -90,21 +93,18 @@ class PathModel {
   RouteTable& routes_;
   PacketBudget& budget_;
   AdaptiveInterval interval_;
+  CarrierSelector carrier_;
   PathSearch search_;
   std::vector<Epoch> known_epochs_;
-  Carrier carrier_;
   // The phone opens this many routes without waiting for a plan.
   std::uint8_t required_count_;
   std::uint8_t planned_count_ = required_count_;
   bool needs_plan_ = true;
+  bool has_capacity_ = true;  // From the latest plan.
   bool has_connected_ = false;
 
-  // Of the check whether UDP carries full-size datagrams (journal/0164-small-path-mtu.md).
-  Priority size_check_ = Priority::kNone;
-  std::uint8_t lost_probe_count_ = 0;
-  MonotonicTime size_deadline_ = kNoDeadline;
-
-  MonotonicTime validated_at_;  // Of the latest keepalive reply on a validated path.
+  MonotonicTime validated_at_;      // Of the latest reply to a keepalive or an MTU probe.
+  MonotonicTime overloaded_until_;  // A proxy's load explains any silence until then.
   // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
   MonotonicTime idle_since_ = kNoDeadline;
   MonotonicTime round_deadline_ = kNoDeadline;

@@ -30,7 +30,7 @@ bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, Gatew
     if (route.entry.proxy_id != proxy_id) {
       const bool may_work =
           path.timeout_count == 0 ||
-          (timeout_count < PeerRoutes::kLastResortTimeoutCount && path.missed_round_count == 0);
+          (timeout_count < PeerRoutes::kLastResortTimeoutCount && path.miss_count == 0);
       has_better_route |=
           route.is_planned && may_work && !path.is_unavailable && path.offers_gateway(gateway_id);
     } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
@@ -93,18 +93,19 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
   // Without offers, each of two copies would be diverted, and would need the other.
   const auto can_carry_copy = [&](std::size_t rank) {
     return rank < ranked.size() && routes[ranked[rank]].path.offer &&
-           get_standing(routes[ranked[rank]]) < Standing::kUnavailable;
+           get_standing(routes[ranked[rank]]) < Standing::kSpare;
   };
   selected.rtt = first.path.rtt;
   selected.is_redundant = has_standby && !is_silent && can_carry_copy(0) && can_carry_copy(1);
   const std::size_t copy_count = selected.is_redundant ? 2 : 1;
   selected.gateway_id = select_gateway(routes, ranked, routes[ranked[copy_count - 1]].path);
 
-  // A spare route costs a store read and a validation, so it needs evidence against the others.
-  const bool needs_spares = is_silent || get_standing(first) >= Standing::kMinority;
+  // A spare route costs a store read and a validation, so it needs evidence against the others,
+  // unless it takes the place of a second route.
+  const bool needs_spares = is_silent || !has_standby || get_standing(first) >= Standing::kMinority;
   for (const std::uint8_t index : ranked) {
     const Route& route = routes[index];
-    if (get_standing(route) == Standing::kSpare && !needs_spares) break;
+    if (get_standing(route) == Standing::kSpare && !needs_spares) continue;
     selected.proxies.push_back(route.entry.proxy_id);
     if (get_standing(route) == Standing::kMinority && first.path.timeout_count != 0)
       selected.last_resort = route.entry.proxy_id;

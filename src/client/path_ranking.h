@@ -15,8 +15,8 @@ enum class Standing : std::uint8_t {
   kDoubtful,  // It worked until one timeout or a change of address.
   kMinority,  // It answers, but its proxy reaches fewer than half of the zones.
   kUnproven,
-  kUnavailable,
   kSpare,
+  kUnavailable,
 };
 
 Standing get_standing(const Route& route);

@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "client/path_ranking.h"
+
 namespace sigedge::client {
 namespace {
 
@@ -12,147 +14,145 @@ struct Step {
   bool changes_ip_version = false;
   bool changes_transport = false;
 };
-// The likely causes come first. Each pass over the table starts two routes further on.
+// The likely causes come first. Each pass over the table starts one route further on.
 constexpr auto kSteps = std::to_array<Step>({{0},
                                              {0, true},
                                              {0, false, true},
                                              {1},
-                                             {2},
                                              {1, true},
                                              {0, true, true},
                                              {1, false, true},
+                                             {2},
                                              {kDiscovery},
-                                             {1, true, true},
-                                             {kDiscovery, false, true},
-                                             {kDiscovery}});
-constexpr int kAttemptsAfterAdmission = 6;
-// A shorter silence is common, and must leave the next round its tokens.
-constexpr Duration kRadioGap = 3s;
+                                             {1, true, true}});
+constexpr int kDiscoveriesAfterAdmission = 5;
 // Until an idle flow's first attempt.
 constexpr Duration kQueueAllowance = 4s;
 
+Transport get_other_transport(Carrier carrier) {
+  return carrier.transport == Transport::kUdp ? Transport::kTcp : Transport::kUdp;
+}
+
 }  // namespace
+
+void PathSearch::start_search(MonotonicTime now) {
+  if (!is_silent()) silent_since_ = attempted_at_ = now;
+}
 
 // The silence continues, or a phone that often sleeps would never replace an unusable flow. The
 // keepalives that follow the change stand for the first step.
 void PathSearch::record_network_change(MonotonicTime now) {
-  is_new_network_ = is_check_due_ = true;
+  is_new_network_ = is_urgent_ = is_check_due_ = true;
   attempted_at_ = now;
-  timeout_ = Path{}.get_probe_timeout();
-  step_number_ = attempt_count_ = 1;
+  timeout_ = is_silent() ? Path{}.get_probe_timeout() : 0s;
+  step_number_ = 1;
+  backoff_count_ = 0;
 }
 
-void PathSearch::record_verdict(bool is_admission) {
-  is_discovery_due_ = true;
+// An idle flow's attempts follow its rounds, so that a fleet recovers at its usual rate.
+void PathSearch::record_round(MonotonicTime now) {
+  is_check_due_ = true;
+  has_round_ = get_outage_time() <= now;
+  if (has_round_ && !is_urgent_ && !is_admitted_) attempted_at_ = {};
+}
+
+// A handshake that was refused is preceded by one attempt only.
+void PathSearch::record_verdict(const SocketAddress& address, bool is_admission) {
+  verdict_address_ = address;
+  discovery_count_ = is_admission && !is_admitted_ ? kDiscoveriesAfterAdmission : 1;
+  is_admitted_ |= is_admission;
   timeout_ = {};
-  if (!is_admission) return;
-  // A handshake that was refused is preceded by one attempt only.
-  attempt_count_ = std::exchange(is_admitted_, true) ? kAttemptsAfterAdmission - 1 : 0;
-  step_number_ = 0;
 }
 
-bool PathSearch::accept_other_carrier(MonotonicTime now, Route& route, Carrier carrier) {
-  if (is_new_network_ || is_admitted_) return true;
-  if (fallback_) return false;
-  fallback_ = {route.entry.proxy_id, carrier, now + route.path.get_probe_timeout()};
-  attempted_at_ = now;
-  timeout_ = route.path.get_probe_timeout();
-  route.path.is_probing = false;
-  route.path.request_keepalive(Priority::kNeeded);
-  return false;
-}
-
-std::optional<PathSearch::Fallback> PathSearch::take_fallback(MonotonicTime now,
-                                                              MonotonicTime& deadline) {
-  if (fallback_ && fallback_->deadline <= now) return std::exchange(fallback_, {});
-  if (fallback_) deadline = std::min(deadline, fallback_->deadline);
-  return {};
-}
-
-std::optional<PathSearch::Attempt> PathSearch::take_attempt(const Context& context,
-                                                            MonotonicTime& deadline) {
-  const auto& [now, options, routes, output, budget, carrier, interval, has_messages] = context;
-  if (is_admitted_ && attempt_count_ >= kAttemptsAfterAdmission && !has_messages) return {};
-  // Otherwise congestion or an outage is the likely cause, and a whole fleet is searching.
-  const bool is_urgent = has_messages || is_admitted_ || is_new_network_;
-  const int backoff_count = attempt_count_ - (is_urgent ? static_cast<int>(kSteps.size()) : 0);
-  std::uint16_t next_step_number = step_number_;
-  const Attempt attempt = select_attempt(context, is_urgent, next_step_number);
-  const bool is_on_udp = carrier.transport == Transport::kUdp;
-  // The second token is spent if the connection is established, and its keepalive sent.
-  const int token_count = is_on_udp && attempt.carrier.transport == Transport::kTcp ? 2 : 1;
-  const bool is_needed = has_messages || is_discovery_due_ || (!is_on_udp && attempt_count_ == 0);
-  const Priority priority = is_needed ? Priority::kNeeded : Priority::kOptional;
-  const MonotonicTime unreserved_at = is_admitted_   ? now
-                                      : has_messages ? std::max(now, silent_since_ + kRadioGap)
-                                                     : kNoDeadline;
-  const MonotonicTime paid_at =
-      std::min(budget.get_spending_time(now, priority, token_count),
-               budget.get_spending_time(unreserved_at, Priority::kPeriodic, token_count));
-  // A queue delays a whole fleet's replies, and an early attempt would only lengthen it.
-  const bool allows_for_queue =
-      !is_urgent && !is_needed && is_on_udp && std::ranges::any_of(routes, [](const Route& route) {
-        return route.path.state == Path::State::kOpen;
-      });
-  const Duration delay = has_messages       ? timeout_
-                         : allows_for_queue ? compute_backoff(kQueueAllowance, attempt_count_ + 1)
-                                            : compute_backoff(timeout_, backoff_count);
-  const MonotonicTime due_at = std::max(
-      paid_at, (allows_for_queue ? std::max(attempted_at_, silent_since_) : attempted_at_) +
-                   std::min(delay, std::max(timeout_, interval / 2)));
-  if (due_at > now) {
-    deadline = std::min(deadline, due_at);
-    return {};
+void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
+  if (discovery_count_ != 0) return send_verdict_discovery(context, carrier);
+  if (is_admitted_) return;
+  const bool was_urgent =
+      std::exchange(is_urgent_, context.has_pending_messages || is_new_network_);
+  if (is_urgent_ && !was_urgent) {
+    step_number_ = get_outage_time() <= context.now ? 1 : 0;
+    backoff_count_ = 0;
   }
-  budget.spend_token(now);
-  step_number_ = next_step_number;
-  is_discovery_due_ = false;
-  ++attempt_count_;
-  attempted_at_ = now;
+  // Congestion or an outage is otherwise the likely cause, and a whole fleet is searching. A queue
+  // may hold its replies, and an early attempt would only lengthen that.
+  const bool may_wait = !is_urgent_ && carrier.transport == Transport::kUdp &&
+                        std::ranges::any_of(context.routes, [](const Route& route) {
+                          return route.path.state == Path::State::kOpen;
+                        });
+  const Duration delay =
+      std::min(compute_backoff(may_wait ? kQueueAllowance : timeout_, backoff_count_),
+               std::max(timeout_, context.round_period / (context.has_pending_messages ? 4 : 2)));
+  // An admission check, which needs as many tokens, goes first.
+  if (!context.is_due(attempted_at_ + delay) ||
+      !context.try_spend(Priority::kNeeded, kTokensForAttempt + (is_long(context) ? 1 : 0))) {
+    return;
+  }
+  const Attempt attempt = take_attempt(context, carrier);
+  if (may_wait || step_number_ > (is_urgent_ ? kSteps.size() : 1)) ++backoff_count_;
+  attempted_at_ = context.now;
   timeout_ = (attempt.route != nullptr ? attempt.route->path : Path{}).get_probe_timeout();
-  deadline = std::min(deadline, now + timeout_);
-  return attempt;
+  context.is_due(attempted_at_ + timeout_);
+  if (attempt.route == nullptr)
+    return context.output.send_discovery(context.now, attempt.carrier, {});
+  attempt.route->path.attempt_count = 1;
+  context.output.send_keepalive(context.now, *attempt.route,
+                                {attempt.carrier, TrafficClass::kKeepalive});
 }
 
-PathSearch::Attempt PathSearch::select_attempt(const Context& context, bool is_urgent,
-                                               std::uint16_t& step_number) const {
-  const auto& [now, options, routes, output, budget, carrier, interval, has_messages] = context;
+// A proxy drops no datagram that comes on TCP, so every second discovery tries that.
+void PathSearch::send_verdict_discovery(PathContext& context, Carrier carrier) {
+  const bool changes_transport =
+      context.may_try_tcp && (discovery_count_ % 2 == 0) != context.has_pending_messages;
+  if (changes_transport) carrier.transport = get_other_transport(carrier);
+  if (!context.is_due(attempted_at_ + timeout_) ||
+      !context.try_spend(Priority::kPeriodic, changes_transport ? kTokensForAttempt : 1)) {
+    return;
+  }
+  --discovery_count_;
+  attempted_at_ = context.now;
+  timeout_ = 2 * Path{}.get_probe_timeout();
+  context.is_due(attempted_at_ + timeout_);
+  context.output.send_discovery(context.now, carrier, verdict_address_);
+}
+
+PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carrier) {
   const bool is_on_udp = carrier.transport == Transport::kUdp;
-  const bool is_long = now - silent_since_ > interval * 7 / 8;
-  Attempt attempt{.carrier = carrier};
-  for (bool is_eligible = is_discovery_due_; !is_eligible;) {
-    const std::size_t pass_number = step_number / kSteps.size();
-    const Step step = kSteps[step_number++ % kSteps.size()];
-    attempt = {.carrier = carrier};
-    if (step.route_index != kDiscovery && routes.size() != 0) {
-      attempt.route = &routes[(step.route_index + 2 * pass_number) % routes.size()];
+  while (true) {
+    const std::size_t pass_number = step_number_ / kSteps.size();
+    const Step step = kSteps[step_number_++ % kSteps.size()];
+    Attempt attempt{.carrier = carrier};
+    if (context.routes.size() == 0) return attempt;
+    if (step.route_index == kDiscovery) {
+      if (!is_urgent_ && !is_long(context)) continue;
+      if (context.has_pending_messages && context.may_try_tcp)
+        attempt.carrier.transport = Transport::kTcp;
+      return attempt;
     }
+    attempt.route = &context.routes[(step.route_index + pass_number) % context.routes.size()];
+    if (step_number_ == 1) return {&context.routes[rank_routes(context.routes)[0]], carrier};
     if (step.changes_ip_version) {
+      if ((!is_urgent_ && !is_long(context)) ||
+          !context.output.has_both_ip_versions(*attempt.route))
+        continue;
       attempt.carrier.ip_version =
           carrier.ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4;
-      if (attempt.route == nullptr || !output.has_both_ip_versions(*attempt.route)) continue;
     }
     if (step.changes_transport) {
-      attempt.carrier.transport = is_on_udp ? Transport::kTcp : Transport::kUdp;
-      if (is_on_udp && (!is_urgent || !options.has_tcp_fallback)) continue;
-      if (!is_on_udp && !is_urgent && !is_long && attempt_count_ != 0) continue;
+      if (is_on_udp && !(is_urgent_ && context.may_try_tcp)) continue;
+      attempt.carrier.transport = get_other_transport(carrier);
     }
-    const bool is_plain = step.route_index != kDiscovery && !step.changes_ip_version;
-    // A waiting message's retransmissions repeat these steps on UDP. On TCP, a connection repeats
-    // its latest datagram.
-    const bool is_repetition =
-        is_on_udp ? has_messages && pass_number != 0 : !is_urgent && step_number == 1;
-    const bool was_tried = is_new_network_ && pass_number == 0 && step.route_index == 1;
-    if (is_plain && !step.changes_transport && (is_repetition || was_tried)) continue;
-    is_eligible = is_plain || is_urgent || is_long;
+    // A waiting message's retransmissions try the routes on UDP.
+    if (attempt.carrier == carrier && is_on_udp && context.has_pending_messages) continue;
+    return attempt;
   }
-  return attempt;
+}
+
+bool PathSearch::take_free_discovery(MonotonicTime now) {
+  return silent_since_ <= now - timing::kMaxTakeoverDelay && ++retransmission_count_ % 3 != 0;
 }
 
 MonotonicTime PathSearch::get_silence_deadline(Duration silence_timeout) const {
-  if (is_admitted_) {
-    return attempt_count_ >= kAttemptsAfterAdmission ? silent_since_ : kNoDeadline;
-  }
+  if (is_admitted_) return discovery_count_ == 0 ? attempted_at_ + timeout_ : kNoDeadline;
   return is_silent() && is_check_due_ ? silent_since_ + silence_timeout : kNoDeadline;
 }
 

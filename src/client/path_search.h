@@ -8,65 +8,57 @@ namespace sigedge::client {
 // when to check whether the network works, and when to give the flow up.
 class PathSearch {
  public:
-  struct Context {
-    MonotonicTime now;
-    const ClientOptions& options;
-    RouteTable& routes;
-    PathOutput& output;
-    PacketBudget& budget;
-    Carrier carrier;
-    Duration interval;
-    bool has_pending_messages;
-  };
-  struct Attempt {
-    Route* route = nullptr;  // Null for a discovery.
-    Carrier carrier;
-  };
-  struct Fallback {
-    ProxyId proxy_id{};
-    Carrier carrier;
-    MonotonicTime deadline;
-  };
-
-  void start_search(MonotonicTime now) { silent_since_ = std::min(silent_since_, now); }
+  void start_search(MonotonicTime now);
   void record_network_change(MonotonicTime now);
-  void record_round() { is_check_due_ = true; }
+  void record_round(MonotonicTime now);
   // An admission check has timed out, or has got a retry hint.
   void record_failed_check() { is_check_due_ = is_admitted_ = false; }
-  // The next attempt is a discovery. If the verdict `is_admission`, the network works and the proxy
-  // has capacity, so a few more attempts are followed by a handshake.
-  void record_verdict(bool is_admission);
-  // Returns whether to change to `carrier`, on which `route` has answered. An outage may just have
-  // ended, so a carrier that has worked first gets one more keepalive.
-  bool accept_other_carrier(MonotonicTime now, Route& route, Carrier carrier);
+  // The next attempts are discoveries at `address`. If the verdict `is_admission`, the network
+  // works and the proxy has capacity, so a handshake follows them.
+  void record_verdict(const SocketAddress& address, bool is_admission);
 
-  // Returns the carrier to change to once that keepalive has timed out. Until then, lowers
-  // `deadline`.
-  std::optional<Fallback> take_fallback(MonotonicTime now, MonotonicTime& deadline);
-  // Returns an attempt that the budget has paid for. Otherwise lowers `deadline` to the next one.
-  std::optional<Attempt> take_attempt(const Context& context, MonotonicTime& deadline);
+  void send_due_attempt(PathContext& context, Carrier carrier);
+  // Returns whether a message's retransmission should go to a configured address instead of a
+  // route.
+  bool take_free_discovery(MonotonicTime now);
 
   [[nodiscard]] bool is_silent() const { return silent_since_ != kNoDeadline; }
-  [[nodiscard]] bool has_attempted() const { return attempt_count_ != 0; }
+  // Returns when its attempts take the place of the rounds' keepalives.
+  [[nodiscard]] MonotonicTime get_outage_time() const {
+    return is_silent() ? silent_since_ + 3s : kNoDeadline;
+  }
+  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  [[nodiscard]] bool has_round() const { return has_round_; }
   [[nodiscard]] bool is_new_network() const { return is_new_network_; }
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   // Returns the time of the next admission check, or of the handshake if is_admitted().
   [[nodiscard]] MonotonicTime get_silence_deadline(Duration silence_timeout) const;
 
  private:
-  // Advances `step_number` past the returned attempt.
-  Attempt select_attempt(const Context& context, bool is_urgent, std::uint16_t& step_number) const;
+  struct Attempt {
+    Route* route = nullptr;  // Null for a discovery.
+    Carrier carrier;
+  };
+
+  Attempt take_attempt(PathContext& context, Carrier carrier);
+  void send_verdict_discovery(PathContext& context, Carrier carrier);
+  [[nodiscard]] bool is_long(const PathContext& context) const {
+    return context.now - silent_since_ > context.round_period * 7 / 8;
+  }
 
   MonotonicTime silent_since_ = kNoDeadline;
-  std::optional<Fallback> fallback_;
   MonotonicTime attempted_at_;
   Duration timeout_{};  // Of the latest attempt.
+  SocketAddress verdict_address_;
   std::uint16_t step_number_ = 0;
-  std::uint16_t attempt_count_ = 0;
+  std::uint16_t backoff_count_ = 0;
+  std::uint8_t discovery_count_ = 0;  // Of those that remain for `verdict_address_`.
+  std::uint8_t retransmission_count_ = 0;
+  bool is_urgent_ = false;  // A message waits, or the network is new.
+  bool has_round_ = false;  // One has started, and waits for a reply to the search.
   bool is_new_network_ = false;
   bool is_admitted_ = false;
   bool is_check_due_ = true;
-  bool is_discovery_due_ = false;
 };
 
 }  // namespace sigedge::client

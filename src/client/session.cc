@@ -224,7 +224,7 @@ void Session::close_flow() {
   // The queued datagrams may acknowledge messages that will now never be delivered.
   if (!application_events_.empty()) driver_events_.clear();
   application_events_.clear();
-  client_->close_flow();
+  client_->close_flow(now_);
 }
 
 void Session::abandon_flow() { client_.reset(); }

@@ -98,6 +98,7 @@ struct FrameBodyWriter {
   void operator()(const RoutePlanFrame& frame) const {
     writer.write_u8(frame.route_count);
     write_flag(writer, frame.has_traffic_classes);
+    write_flag(writer, frame.has_capacity);
     write_proxy_ids(frame.lost_ids);
   }
 };
@@ -159,6 +160,7 @@ void read_route_report(ByteReader& body, RouteReportFrame& frame) {
 void read_route_plan(ByteReader& body, RoutePlanFrame& frame) {
   frame.route_count = body.read_u8();
   frame.has_traffic_classes = read_flag(body);
+  frame.has_capacity = read_flag(body);
   read_proxy_ids(body, frame.lost_ids);
 }
 

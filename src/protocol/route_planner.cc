@@ -164,6 +164,10 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, RouteRequest req
     });
   }
 
+  plan.has_capacity = std::ranges::none_of(ranked, [&](const Candidate& candidate) {
+    return candidate.admission < RouteCapacity::kMaxAdmission &&
+           absl::c_linear_search(request.open_ids, candidate.proxy_id);
+  });
   const auto add_proxies = [&](const Candidates& candidates, std::size_t max_count) {
     for (const Candidate& candidate : candidates) {
       if (plan.proxy_ids.size() >= std::min(max_count, kRouteCount)) return;

@@ -37,6 +37,7 @@ struct RoutePlan {
       0;  // Of the first ones, which the phone keeps open. The rest are spare.
   // Open routes at saturated proxies, to which the phone sends nothing more, not even a CLOSE.
   absl::InlinedVector<ProxyId, kRouteCount> evicted_ids;
+  bool has_capacity = false;  // Every live proxy that the phone has open admits all that it may.
 };
 
 // Returns the draw of `endpoint` in its round `round_number`. Successive draws are spread evenly,

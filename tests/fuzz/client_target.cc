@@ -17,7 +17,7 @@ class ClientHarness final : client::ClientOutput {
     while (generator_.has_input()) run_operation(generator_.get_time());
     run_timers(generator_.get_time() + kSendTimeout);
     SIGEDGE_CHECK(pending_message_numbers_.empty());
-    client_.close_flow();
+    client_.close_flow(generator_.get_time() + kSendTimeout);
   }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -28,13 +29,17 @@ class Capacity {
   }
   // Adds a packet unless it would have to wait.
   bool try_add_packet(Duration time) {
-    if (get_wait_time(time) > 0s) return false;
+    if (get_wait_time(time) > 0s) {
+      ++drop_count_;
+      return false;
+    }
     add_packet(time);
     return true;
   }
 
   [[nodiscard]] Duration get_service_time() const { return service_time_; }
   [[nodiscard]] std::size_t get_packet_count() const { return packet_count_; }
+  std::size_t take_drop_count() { return std::exchange(drop_count_, 0); }
   // Returns when the bucket was last empty.
   [[nodiscard]] Duration get_saturation_time() const { return saturated_at_; }
 
@@ -43,6 +48,7 @@ class Capacity {
   Duration busy_until_{};
   Duration saturated_at_{};
   std::size_t packet_count_ = 0;
+  std::size_t drop_count_ = 0;
 };
 
 }  // namespace sigedge::simulator

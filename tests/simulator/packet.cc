@@ -61,7 +61,8 @@ struct FrameDescriber {
   }
   std::string operator()(const ProxyAddressFrame& frame) const { return to_string(frame.address); }
   std::string operator()(const RoutePlanFrame& frame) const {
-    return fmt::format("plan({}){}", frame.route_count, describe_proxies(frame.lost_ids));
+    return fmt::format("plan({}{}){}", frame.route_count, frame.has_capacity ? "" : " full",
+                       describe_proxies(frame.lost_ids));
   }
   std::string operator()(const PhoneStatusFrame& frame) const {
     return frame.is_quiet ? "quiet" : "status";

@@ -219,9 +219,15 @@ void PhoneProcess::finish_client_call() {
 }
 
 void PhoneProcess::finish_admission_check(std::uint64_t handshake_number, Host& proxy) {
-  if (handshake_number != handshake_number_ || !proxy.is_running() || !host_.can_send_to(proxy) ||
-      !proxy.can_send_to(host_)) {
-    return;
+  if (handshake_number != handshake_number_ || !proxy.is_running()) return;
+  // The SYN, the preamble and their answers. Its timeout leaves no time to repeat one.
+  for (const Direction direction :
+       {Direction::kUplink, Direction::kDownlink, Direction::kUplink, Direction::kDownlink}) {
+    if (!world_.access_network.try_cross_link(host_, proxy, direction)) return;
+  }
+  if (const auto retry_after =
+          proxy.get_process<ProxyProcess>().check_admission(host_.address.ip)) {
+    return finish_handshake(handshake_number, {.retry_after = retry_after});
   }
   ++handshake_number_;
   client_.handle_admission(host_.read_clock());

@@ -25,7 +25,7 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   // messages. It neither handshakes nor accepts a message.
   void start_clone(Duration duration);
   // Requires that the process is killed next.
-  void close_flow() { client_.close_flow(); }
+  void close_flow() { client_.close_flow(host_.read_clock()); }
   [[nodiscard]] client::ClientStatus get_status() const { return client_.get_status(); }
   // Whether it is connected on a transport that suits its path, and no route is still being probed.
   [[nodiscard]] bool is_ready() const;

@@ -43,6 +43,9 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
   }
   update_view();
   host.post_periodic_task(proxy::Worker::kTickInterval, [this] { handle_tick(); });
+  if (world.parameters.profile == Profile::kCongestion) {
+    host.post_periodic_task(proxy::CapacityController::kSampleInterval, [this] { sample_load(); });
+  }
 }
 
 void ProxyProcess::receive_packet(const Packet& packet) {
@@ -151,13 +154,25 @@ proxy::StoreCallbacks ProxyProcess::make_store_callbacks() {
               }};
 }
 
+// As in proxy::ProxyThreads.
+std::optional<Duration> ProxyProcess::check_admission(const IpAddress& source) {
+  granter_.set_view({view_.key_ring, view_.route_planner, view_.revocations, epoch_});
+  const proxy::ProxyLoad load{.is_worker_overloaded =
+                                  !world_.random.generate_bool(static_cast<std::size_t>(
+                                      100 * capacity_controller_.get_handshake_probability())) ||
+                                  std::ranges::any_of(workers_, [](WorkerThread& worker) {
+                                    return worker.get_shed_level() >= proxy::ShedLevel::kHandshakes;
+                                  })};
+  const proxy::AdmissionDecision decision =
+      granter_.decide_admission(host_.read_clock(), load, source, {});
+  const auto* refusal = std::get_if<proxy::Refusal>(&decision);
+  return refusal != nullptr ? std::optional(refusal->retry_after) : std::nullopt;
+}
+
 void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
                                   const HandshakeCallback& send_result) {
-  granter_.set_view({view_.key_ring, view_.route_planner, view_.revocations, epoch_});
-  const proxy::AdmissionDecision decision =
-      granter_.decide_admission(host_.read_clock(), {}, phone.ip, {});
-  if (const auto* refusal = std::get_if<proxy::Refusal>(&decision)) {
-    return send_result({.retry_after = refusal->retry_after});
+  if (const auto retry_after = check_admission(phone.ip)) {
+    return send_result({.retry_after = retry_after});
   }
 
   const SecretKey secret(world_.random.generate_array<sizeof(SecretKey)>());
@@ -179,6 +194,17 @@ Epoch ProxyProcess::replace_epoch() {
   world_.scheduler.write_trace("{} has epoch {}", host_.name, to_string(epoch_));
   host_.record_change();
   return epoch_;
+}
+
+// Real trunks lose segments on a link that drops phones' packets. The counts of a few hundred
+// phones vary too much to derive a share from them.
+void ProxyProcess::sample_load() {
+  proxy::LoadSample sample{.trunk_delay = 0s};
+  for (WorkerThread& worker : workers_) worker.add_load(sample);
+  for (Capacity& link : host_.link_capacities) sample.lost_segment_count += link.take_drop_count();
+  capacity_controller_.add_sample(proxy::CapacityController::kSampleInterval, sample);
+  const RouteCapacity capacity{.admission = capacity_controller_.get_capacity().admission};
+  for (WorkerThread& worker : workers_) worker.set_route_capacity(capacity);
 }
 
 void ProxyProcess::handle_tick() {

@@ -22,6 +22,8 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   void receive_packet(const Packet& packet);
   void handle_handshake(const Host& phone, const HandshakeCallback& send_result);
   void establish_flow(const proxy::AuthenticatedPhone& phone, const HandshakeCallback& send_result);
+  // Returns the verdict's retry hint, or nothing if it admits a new flow.
+  std::optional<Duration> check_admission(const IpAddress& source);
   // Establishes a flow that no phone uses, or reads the record of a granted flow.
   void start_store_operation();
   void update_view() override;
@@ -46,6 +48,7 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
 
   proxy::StoreCallbacks make_store_callbacks();
   Epoch replace_epoch();
+  void sample_load();
   void handle_tick();
 
   World& world_;
@@ -57,6 +60,8 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   bool is_drained_ = false;
   proxy::WorkerView view_;
   proxy::FlowGranter granter_;
+  proxy::CapacityController capacity_controller_{RouteCapacity::kDefaultWeight,
+                                                 world_.parameters.issuer.keepalive.interval};
   proxy::ProxyLifecycle lifecycle_;
   std::deque<WorkerThread> workers_;
 };

@@ -91,6 +91,24 @@ proxy::ShedLevel WorkerThread::get_shed_level() {
   return get_worker().get_statistics().shed_level;
 }
 
+// As in proxy::WorkerRuntime. Each simulated packet stands for those of a thousand phones.
+void WorkerThread::add_load(proxy::LoadSample& sample) {
+  constexpr std::uint64_t kScale = 1000;
+  if (lifecycle_.get_worker() == nullptr) return;
+  const proxy::WorkerStatistics statistics = get_worker().get_statistics();
+  const proxy::WorkerStatistics previous = std::exchange(sampled_statistics_, statistics);
+  const std::uint64_t read_count = statistics.record_read_count - previous.record_read_count;
+  sample.packet_count +=
+      kScale * (statistics.received_datagram_count - previous.received_datagram_count + read_count);
+  sample.opening_packet_count +=
+      kScale * (read_count + statistics.path_validation_count - previous.path_validation_count);
+  sample.is_worker_overloaded |= statistics.shed_level >= proxy::ShedLevel::kHandshakes;
+}
+
+void WorkerThread::set_route_capacity(const RouteCapacity& capacity) {
+  if (lifecycle_.get_worker() != nullptr) get_worker().set_capacity(capacity);
+}
+
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
   get_capacity().add_packet(world_.scheduler.get_time());
   const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);

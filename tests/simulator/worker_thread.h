@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proxy/capacity_controller.h"
 #include "proxy/worker_lifecycle.h"
 #include "simulator/store_connections.h"
 #include "simulator/worker_sockets.h"
@@ -27,6 +28,9 @@ class WorkerThread final : private proxy::WorkerOutput {
   [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const;
   const proxy::Flow* find_endpoint_flow(const EndpointId& endpoint);
   proxy::ShedLevel get_shed_level();
+  // Adds what the worker has counted since the previous call.
+  void add_load(proxy::LoadSample& sample);
+  void set_route_capacity(const RouteCapacity& capacity);
   Capacity& get_capacity() { return sockets_.get_capacity(); }
 
  private:
@@ -55,6 +59,7 @@ class WorkerThread final : private proxy::WorkerOutput {
 
   WorkerSockets sockets_{world_, host_};
   bool is_sending_unprompted_ = false;
+  proxy::WorkerStatistics sampled_statistics_;
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};
   DeadlineTimer store_timer_;

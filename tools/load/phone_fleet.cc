@@ -233,7 +233,7 @@ void PhoneFleet::ignore_fragments(std::uint32_t phone_index) {
 
 void PhoneFleet::close_phone(std::uint32_t phone_index) {
   withdraw_phone(phone_index);
-  call_client(phone_index, [](client::Client& client) { client.close_flow(); });
+  call_client(phone_index, [this](client::Client& client) { client.close_flow(now_); });
   timers_.set_deadline(phone_index, kNoDeadline);
   start_link_outage(phone_index, checker::kNever);
   state_.routes.record_flow_end(phone_index, now_ - state_.origin);
@@ -275,7 +275,7 @@ void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
   Phone& phone = phones_[phone_index];
   current_index_ = phone_index;
   now_ = net::read_monotonic_time();
-  if (closes_flow) phone.client->close_flow();
+  if (closes_flow) phone.client->close_flow(now_);
   phone.nat = generate_nat();
   ++phone.endpoint_generation;
   reconnect_phone(phone_index);

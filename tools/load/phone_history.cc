@@ -22,7 +22,7 @@ std::uint8_t get_route_flags(const client::Path& path) {
       path.is_answering(),
       path.was_contacted() && path.state != client::Path::State::kOpen,
       path.is_probing,
-      path.missed_round_count != 0,
+      path.miss_count != 0,
       path.has_failed(),
       path.is_unavailable,
       path.is_minority()};

@@ -38,7 +38,7 @@ set(sources
   sip/request_repeater sip/response sip/ringing_monitor sip/syntax sip/transaction_messages
   net/certificate net/external_key net/signing_task net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
-  client/path_model client/path_ranking client/path_search
+  client/path_carrier client/path_model client/path_ranking client/path_search
   client/handshake client/nat64 client/route_table client/flow_resumption client/saved_flow
   client/session
   client/library/conversions client/library/failure_guard client/library/session_api)

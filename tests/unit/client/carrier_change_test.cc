@@ -62,5 +62,22 @@ TEST(CarrierChangeTest, BusyPhoneMovesToTcpWhenTheMtuShrinks) {
   }
 }
 
+TEST(CarrierChangeTest, MessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  for (int lost_count = 1; lost_count <= 12; ++lost_count) {
+    cluster.has_ipv4 = cluster.refuses_connections = false;
+    for (int count = 0; count < lost_count; ++count)
+      ASSERT_EQ(cluster.send_message(), kSendTimeout);
+    cluster.has_ipv4 = true;
+    cluster.max_uplink_size = 0;
+    EXPECT_LT(cluster.send_message(), kSendTimeout) << "lost_count=" << lost_count;
+    EXPECT_EQ(cluster.get_status().transport, Transport::kTcp);
+    cluster.max_uplink_size = kMaxDatagramSize;
+    cluster.run_for(10min);
+  }
+}
+
 }  // namespace
 }  // namespace sigedge::client

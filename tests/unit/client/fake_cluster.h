@@ -77,6 +77,7 @@ class FakeCluster : private ClientOutput {
   std::deque<Proxy> proxies;
   std::vector<int> listed_indexes{0, 1, 2};
   std::size_t admitted_route_count = kRouteCount;
+  bool has_capacity = true;
   bool has_planner = true;  // Otherwise the proxies are of release 0.4.0.
   bool is_dual_stack = false;
   KeepalivePolicy keepalive_policy;

@@ -1,6 +1,5 @@
 #include "client/flow.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/seeded_random.h"
@@ -87,7 +86,7 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
 }
 
 // The search of a silent flow reaches all three routes within 9 s.
-std::size_t count_closes(bool has_budget, Priority priority) {
+std::size_t count_closes(bool has_budget) {
   const ClientOptions options{.proxy_addresses = {{.port = 1}}};
   FlowGrant grant{.expires_at = ClusterTime(6h), .keepalive = {.interval = 1h}};
   for (const std::uint8_t number : {1, 2, 3}) {
@@ -103,20 +102,13 @@ std::size_t count_closes(bool has_budget, Priority priority) {
   output.datagrams.clear();
   while (!has_budget && budget.try_spend(MonotonicTime(9s), Priority::kPeriodic)) {
   }
-  flow.close_routes(MonotonicTime(9s), priority);
+  flow.close_routes(MonotonicTime(9s));
   return output.datagrams.size();
 }
 
-TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
-  EXPECT_EQ(count_closes(true, Priority::kPeriodic), 3);
-  EXPECT_EQ(count_closes(false, Priority::kPeriodic), 0);
-}
-
-// Expected to fail: without each CLOSE, calls would wait for a phone that has ended its flow.
-TEST(FlowTest, FinalClosesStayWithinTheBudget) {
-  EXPECT_EQ(count_closes(true, Priority::kNone), 3);
-  const std::size_t close_count = count_closes(false, Priority::kNone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(close_count, 0), "close_count");
+TEST(FlowTest, ClosesStayWithinTheBudget) {
+  EXPECT_EQ(count_closes(true), 3);
+  EXPECT_EQ(count_closes(false), 0);
 }
 
 }  // namespace

@@ -14,47 +14,7 @@ class ClientKnownMissTest : public testing::Test, public FakeCluster {
     connect_phone();
     run_for(5min);
   }
-
-  Duration run_until_reachable() {
-    return run_until([&] {
-      return std::ranges::any_of(
-          proxies, [&](const Proxy& proxy) { return proxy.is_running && can_reach_phone(proxy); });
-    });
-  }
 };
-
-// Expected to fail: after an outage, the budget pays only for the attempts at the start of a round.
-TEST_F(ClientKnownMissTest, IdlePhoneIsReachableWithin15SecondsOfALongOutage) {
-  Duration max_delay{};
-  for (Duration outage = 120s; outage < 150s; outage += 5s) {
-    has_ipv4 = false;
-    run_for(outage);
-    ++mapping_number;
-    has_ipv4 = true;
-    max_delay = std::max(max_delay, run_until_reachable());
-    run_for(20min);
-  }
-  EXPECT_LT(max_delay, 31s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 15s), "max_delay");
-}
-
-// Expected to fail: the outage has emptied the budget, and not every attempt is on TCP.
-TEST_F(ClientKnownMissTest, MessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
-  Duration max_delay{};
-  for (int lost_count = 1; lost_count <= 12; ++lost_count) {
-    has_ipv4 = refuses_connections = false;
-    for (int count = 0; count < lost_count; ++count) ASSERT_EQ(send_message(), kSendTimeout);
-    has_ipv4 = true;
-    max_uplink_size = 0;
-    Duration delay{};
-    while (get_status().transport != Transport::kTcp && delay < 2min) delay += send_message();
-    max_delay = std::max(max_delay, delay);
-    max_uplink_size = kMaxDatagramSize;
-    run_for(10min);
-  }
-  EXPECT_LT(max_delay, 90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, kSendTimeout), "max_delay");
-}
 
 // Expected to fail: only one rebinding in each round gets a free answer.
 TEST_F(ClientKnownMissTest, AnswersTheChallengesOfSuccessiveRebindings) {
@@ -92,7 +52,7 @@ TEST(ClientRecordLossTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreD
     max_delay =
         std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }));
   }
-  EXPECT_LT(max_delay, 3min);
+  EXPECT_LT(max_delay, 105s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 95s), "max_delay");
 }
 

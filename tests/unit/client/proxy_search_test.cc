@@ -38,7 +38,6 @@ TEST(ProxySearchTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveFailed
   }
 }
 
-// Expected to fail: once the budget is empty, it pays for one address every 9 s at best.
 TEST(ProxySearchTest, RepeatedRequestReachesTheOnlyRunningProxyOfTwelve) {
   int max_lost_count = 0;
   for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
@@ -51,8 +50,7 @@ TEST(ProxySearchTest, RepeatedRequestReachesTheOnlyRunningProxyOfTwelve) {
     max_lost_count = std::max(max_lost_count, lost_count);
     EXPECT_EQ(cluster.handshake_count, 1);
   }
-  EXPECT_LE(max_lost_count, 25);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_lost_count, 2), "max_lost_count");
+  EXPECT_LE(max_lost_count, 2);
 }
 
 // Expected to fail: a refused connection costs a token too.
@@ -68,7 +66,7 @@ TEST(ProxySearchTest, MessageReachesTheOnlyRunningProxyOfTwelveAfterCrashes) {
     max_lost_count = std::max(max_lost_count, lost_count);
     EXPECT_EQ(cluster.handshake_count, 1);
   }
-  EXPECT_LE(max_lost_count, 35);
+  EXPECT_LE(max_lost_count, 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_lost_count, 0), "max_lost_count");
 }
 
@@ -124,7 +122,7 @@ TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostPro
     max_delay =
         std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }, 10min));
   }
-  EXPECT_LT(max_delay, 6min);
+  EXPECT_LT(max_delay, 160s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 90s), "max_delay");
 }
 
@@ -234,6 +232,25 @@ TEST(ProxySearchTest, IdlePhoneRetriesAThirdRouteThatGrantsNoFlow) {
     cluster.proxies[2].is_running = true;
     EXPECT_LT(cluster.run_until([&] { return cluster.can_reach_phone(cluster.proxies[2]); }),
               refuses_connections ? 30s : 2min);
+  }
+}
+
+TEST(ProxySearchTest, IdlePhoneIsReachableWithin15SecondsOfALongOutage) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  const auto is_reachable = [&] {
+    return std::ranges::any_of(cluster.proxies, [&](const FakeCluster::Proxy& proxy) {
+      return cluster.can_reach_phone(proxy);
+    });
+  };
+  for (Duration outage = 120s; outage < 150s; outage += 5s) {
+    cluster.has_ipv4 = false;
+    cluster.run_for(outage);
+    ++cluster.mapping_number;
+    cluster.has_ipv4 = true;
+    EXPECT_LT(cluster.run_until(is_reachable), 15s) << "outage_s=" << outage / 1s;
+    cluster.run_for(20min);
   }
 }
 

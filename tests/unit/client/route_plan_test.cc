@@ -96,10 +96,58 @@ TEST_F(RoutePlanTest, ReportsAProxyThatOnlyItCannotReachAndGetsAnother) {
   EXPECT_TRUE(can_reach_phone(proxies[1]));
 }
 
-TEST_F(RoutePlanTest, UndetectedLossOfTwoProxiesAddsNoDatagram) {
+TEST_F(RoutePlanTest, UndetectedLossOfTwoProxiesAddsNoDatagramWithoutCapacity) {
+  has_capacity = false;
   connect_until_end_of_round();
   for (Proxy& proxy : proxies) proxy.is_running = &proxy == &proxies[1];
   EXPECT_LE(count_datagrams(20), 60);
+}
+
+TEST_F(RoutePlanTest, UndetectedLossOfTwoProxiesAddsOneRetryAndOnePlanForEach) {
+  connect_until_end_of_round();
+  for (Proxy& proxy : proxies) proxy.is_running = &proxy == &proxies[1];
+  EXPECT_LE(count_datagrams(20), 60 + 4);
+}
+
+TEST_F(RoutePlanTest, ReplacesAnUnreachableSecondRouteWithinOneRound) {
+  for (const int index : {0, 1}) {
+    FakeCluster cluster;
+    cluster.admitted_route_count = 2;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    cluster.run_until_next_round();
+    cluster.run_for(1s);
+    cluster.proxies[index].is_running = false;
+    EXPECT_LT(cluster.run_until([&] { return cluster.can_reach_phone(cluster.proxies[2]); }), 34s);
+  }
+}
+
+TEST_F(RoutePlanTest, RoundWithTwoRoutesHasOneReplyWithoutCapacity) {
+  admitted_route_count = 2;
+  has_capacity = false;
+  connect_until_end_of_round();
+  for (Proxy& proxy : proxies) proxy.reply_count = 0;
+  EXPECT_EQ(count_datagrams(10), 20);
+  EXPECT_EQ(proxies[0].reply_count + proxies[1].reply_count, 10);
+}
+
+TEST_F(RoutePlanTest, OutageLowersAnIdlePhonesRateAfterOneRound) {
+  connect_until_end_of_round();
+  has_ipv4 = false;
+  count_datagrams(2);
+  EXPECT_LE(count_datagrams(10), 20);
+}
+
+TEST_F(RoutePlanTest, OverloadNoticeKeepsASilentPhoneOffTcp) {
+  connect_until_end_of_round();
+  send_unprompted(proxies[0], {OverloadFrame{}});
+  run_for(kRtt);
+  is_udp_port_blocked = true;
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(send_message(), kSendTimeout);
+  EXPECT_EQ(get_status().transport, Transport::kUdp);
+  run_for(10s);
+  EXPECT_LT(send_message(), kSendTimeout);
+  EXPECT_EQ(get_status().transport, Transport::kTcp);
 }
 
 TEST_F(RoutePlanTest, LongQueueAddsNoDatagram) {
