@@ -4,11 +4,13 @@
  *   session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT
  *
  * To log in with a token, CERTIFICATE is "--token", and KEY is the file that has the current one.
+ * An optional last argument is the file in which it saves its flow, and from which it resumes.
  */
 #include <sigedge/sigedge.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 #include "sockets.h"
 
@@ -23,6 +25,7 @@ struct stream {
 
 static sigedge_session* session;
 static const char* token_path;
+static const char* state_path;
 static socket_t stack_socket;
 static socket_t udp_sockets[2] = {INVALID_SOCKET, INVALID_SOCKET}; /* Indexed by is_ipv6. */
 static struct stream streams[MAX_STREAM_COUNT];
@@ -109,12 +112,36 @@ static void provide_token(void) {
   free(token);
 }
 
+static void resume_flow(void) {
+  FILE* file = fopen(state_path, "rb");
+  if (file == NULL) return;
+  uint8_t state[SIGEDGE_MAX_STATE_SIZE];
+  const size_t size = fread(state, 1, sizeof state, file);
+  fclose(file);
+  if (!sigedge_session_resume(session, read_time_us(), state, size, buffer, sizeof buffer)) {
+    fprintf(stderr, "%s\n", buffer);
+  }
+}
+
+/* A partial write costs only a handshake. */
+static void save_state(void) {
+  uint8_t state[SIGEDGE_MAX_STATE_SIZE];
+  const size_t size = sigedge_session_save_state(session, read_time_us(), state);
+  if (state_path == NULL || size == 0) return;
+  umask(077);
+  FILE* file = fopen(state_path, "wb");
+  if (file == NULL) exit_with_error("cannot write", state_path);
+  fwrite(state, 1, size, file);
+  fclose(file);
+}
+
 static void perform_event(const sigedge_event* event) {
   switch (event->type) {
     case SIGEDGE_EVENT_MESSAGE:
       send(stack_socket, (const char*)event->message, event->message_size, 0);
       break;
     case SIGEDGE_EVENT_STATUS_CHANGED:
+      save_state();
       print_status();
       break;
     case SIGEDGE_EVENT_TOKEN_REQUESTED:
@@ -202,10 +229,10 @@ static struct system_address make_loopback_address(const char* port) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 8) {
-    exit_with_error(
-        "usage",
-        "session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT");
+  if (argc != 8 && argc != 9) {
+    exit_with_error("usage",
+                    "session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT "
+                    "STACK_PORT [STATE_FILE]");
   }
   const bool uses_token = strcmp(argv[3], "--token") == 0;
   token_path = argv[4];
@@ -217,9 +244,12 @@ int main(int argc, char** argv) {
                                  .authority = read_file(argv[5]),
                                  .instance = argv[6],
                                  .credentials_are_pem = true,
-                                 .uses_token = uses_token};
+                                 .uses_token = uses_token,
+                                 .user = token_path};
   session = sigedge_session_create(&config, buffer, sizeof buffer);
   if (session == NULL) exit_with_error("cannot create a session", buffer);
+  state_path = argv[8];
+  if (state_path != NULL) resume_flow();
 
   initialize_sockets();
   const struct system_address local_address = make_loopback_address(argv[6]);

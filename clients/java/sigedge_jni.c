@@ -7,7 +7,7 @@
 
 #define SESSION_METHOD(type, name) JNIEXPORT type JNICALL Java_org_sigedge_Session_##name
 
-enum { CONFIG_TEXT_COUNT = 6, ERROR_SIZE = 512 };
+enum { CONFIG_TEXT_COUNT = 7, ERROR_SIZE = 512 };
 
 static sigedge_session* to_session(jlong handle) { return (sigedge_session*)(intptr_t)handle; }
 
@@ -39,9 +39,13 @@ static jobject construct_object(JNIEnv* env, const char* class_name, const char*
 static sigedge_config read_config(JNIEnv* env, jobject texts) {
   sigedge_config config = {.struct_size = sizeof config, .credentials_are_pem = true};
   const char* login = NULL;
-  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies,     &config.service_name,
-                                             &config.certificate, &config.authority,
-                                             &config.instance,    &login};
+  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies,
+                                             &config.service_name,
+                                             &config.certificate,
+                                             &config.authority,
+                                             &config.instance,
+                                             &config.user,
+                                             &login};
   const char* text = (*env)->GetDirectBufferAddress(env, texts);
   for (int index = 0; index < CONFIG_TEXT_COUNT; ++index, text += strlen(text) + 1)
     *members[index] = text;
@@ -86,6 +90,18 @@ SESSION_METHOD(void, setProxies)(JNIEnv* env, jclass type, jlong handle, jobject
 SESSION_METHOD(jboolean, setNat64Address)(JNIEnv* env, jclass type, jlong handle, jobject address) {
   return sigedge_session_set_nat64_address(to_session(handle),
                                            (*env)->GetDirectBufferAddress(env, address));
+}
+
+SESSION_METHOD(jbyteArray, saveState)(JNIEnv* env, jclass type, jlong handle, jlong now) {
+  uint8_t state[SIGEDGE_MAX_STATE_SIZE];
+  const size_t size = sigedge_session_save_state(to_session(handle), now, state);
+  return size == 0 ? NULL : copy_to_array(env, state, size);
+}
+
+SESSION_METHOD(jboolean, resume)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jobject state, jint size) {
+  return sigedge_session_resume(to_session(handle), now, (*env)->GetDirectBufferAddress(env, state),
+                                size, NULL, 0);
 }
 
 SESSION_METHOD(void, closeFlow)(JNIEnv* env, jclass type, jlong handle) {

@@ -11,6 +11,8 @@ local DATAGRAM_STREAM = 2
 local PURPOSE_NAMES = {[0] = "New flow", [1] = "Renewal", [DATAGRAM_STREAM] = "Datagram stream"}
 local MAGIC = "SGED\1"
 local HEADER_SIZE, TAG_SIZE, MAX_DATAGRAM_SIZE = 37, 16, 1200
+-- A resumed flow's uplink datagram has this bit in its first byte, and a longer header.
+local RESUMED_BIT, RESUMED_EXTENSION_SIZE = 0x80, 4
 local PREAMBLE_SIZE, VERDICT_SIZE, LENGTH_PREFIX_SIZE = 46, 10, 2
 
 local fields = {
@@ -19,6 +21,7 @@ local fields = {
   flow_id = ProtoField.bytes("sigedge.flow_id", "Flow ID"),
   epoch = ProtoField.bytes("sigedge.epoch", "Epoch"),
   generation = ProtoField.uint32("sigedge.generation", "Generation"),
+  client_epoch = ProtoField.string("sigedge.client_epoch", "Client epoch"),
   sequence_number = ProtoField.uint64("sigedge.sequence_number", "Sequence number"),
   ciphertext = ProtoField.bytes("sigedge.ciphertext", "Encrypted frames"),
   tag = ProtoField.bytes("sigedge.tag", "Authentication tag"),
@@ -40,13 +43,22 @@ function protocol.init()
   connections = {}
 end
 
+local function get_class(buffer)
+  return buffer(0, 1):uint() % RESUMED_BIT
+end
+
+local function get_extension_size(buffer)
+  return buffer(0, 1):uint() >= RESUMED_BIT and RESUMED_EXTENSION_SIZE or 0
+end
+
 local function get_direction(buffer)
-  return CLASS_NAMES[buffer(0, 1):uint()] and UPLINK or buffer(0, 1):uint()
+  return CLASS_NAMES[get_class(buffer)] and UPLINK or buffer(0, 1):uint()
 end
 
 local function is_datagram(buffer)
-  local size = buffer:reported_len()
-  return buffer:len() >= HEADER_SIZE and size >= HEADER_SIZE + TAG_SIZE
+  if buffer:len() < HEADER_SIZE + RESUMED_EXTENSION_SIZE then return false end
+  local size = buffer:reported_len() - get_extension_size(buffer)
+  return size >= HEADER_SIZE + TAG_SIZE
     and size <= MAX_DATAGRAM_SIZE and DIRECTION_NAMES[get_direction(buffer)] ~= nil
 end
 
@@ -66,18 +78,23 @@ local function dissect_datagram(buffer, packet, tree)
     return
   end
   local direction, flow_id = get_direction(buffer), buffer(1, 16)
-  local generation, sequence_number = buffer(17, 4), buffer(29, 8)
+  local generation, header_size = buffer(17, 4), HEADER_SIZE + get_extension_size(buffer)
+  local sequence_number = header_size > HEADER_SIZE and buffer(33, 4) or buffer(29, 8)
   local subtree = add_subtree(buffer(), packet, tree, string.format(
     "%s flow=%s generation=%.0f sequence=%s", DIRECTION_NAMES[direction],
     flow_id:bytes():tohex(true), generation:uint(), tostring(sequence_number:uint64())))
   subtree:add(fields.direction, buffer(0, 1), direction)
-  if direction == UPLINK then subtree:add(fields.traffic_class, buffer(0, 1)) end
+  if direction == UPLINK then subtree:add(fields.traffic_class, buffer(0, 1), get_class(buffer)) end
   subtree:add(fields.flow_id, flow_id)
   subtree:add(fields.epoch, buffer(17, 12)):add(fields.generation, generation)
+  if header_size > HEADER_SIZE then
+    local halves = buffer(29, 4):bytes() .. buffer(HEADER_SIZE, RESUMED_EXTENSION_SIZE):bytes()
+    subtree:add(fields.client_epoch, buffer(29, header_size - 29), halves:tohex(true))
+  end
   subtree:add(fields.sequence_number, sequence_number)
   if buffer:len() == buffer:reported_len() then
     local tag_offset = buffer:len() - TAG_SIZE
-    subtree:add(fields.ciphertext, buffer(HEADER_SIZE, tag_offset - HEADER_SIZE))
+    subtree:add(fields.ciphertext, buffer(header_size, tag_offset - header_size))
     subtree:add(fields.tag, buffer(tag_offset))
   end
 end
@@ -147,6 +164,6 @@ end
 -- An uplink sequence number is from 1 to 2^32 - 2.
 register_transport("udp", function(buffer)
   return is_datagram(buffer) and get_direction(buffer) == UPLINK
-    and buffer(29, 4):uint() == 0 and buffer(33, 4):uint() > 0
+    and (get_extension_size(buffer) > 0 or buffer(29, 4):uint() == 0) and buffer(33, 4):uint() > 0
 end)
 register_transport("tcp", function(buffer) return has_magic(buffer, PREAMBLE_SIZE) end)

@@ -9,7 +9,7 @@
  * not be NULL unless stated. The library does not terminate the process when a resource is
  * exhausted: it retries, or reports SIGEDGE_EVENT_CLIENT_FAILED.
  *
- * A client belongs to the process that first calls sigedge_process() or
+ * A client belongs to the process that first resumes it, or calls sigedge_process() or
  * sigedge_session_handle_timeout() on it. A copy made by fork() sends nothing and fails when it is
  * used. Closing the copy does not affect the owner.
  */
@@ -37,6 +37,7 @@ extern "C" {
 
 #define SIGEDGE_MAX_SIGNATURE_SIZE 256
 #define SIGEDGE_INSTANCE_ID_SIZE 16
+#define SIGEDGE_MAX_STATE_SIZE 1024
 
 typedef struct sigedge_client sigedge_client;
 typedef struct sigedge_session sigedge_session;
@@ -76,6 +77,8 @@ typedef struct sigedge_config {
   bool signs_asynchronously;
   /* Replaces `certificate` and its key: see SIGEDGE_EVENT_TOKEN_REQUESTED. */
   bool uses_token;
+  /* With `uses_token`, saved state needs any name of the tokens' owner, such as their `sub`. */
+  const char* user;
 } sigedge_config;
 
 typedef enum sigedge_state {
@@ -204,6 +207,20 @@ typedef enum sigedge_result {
 SIGEDGE_API sigedge_client* sigedge_open(const sigedge_config* config, sigedge_callback callback,
                                          void* user_data, char* error, size_t error_size);
 
+/* Writes the flow's state to `state` and returns its size, or 0 if there is no flow to resume. Call
+ * it after SIGEDGE_EVENT_STATUS_CHANGED and before sigedge_close(). The state is a credential until
+ * the flow expires: store it like a private key, and delete it at a logout. */
+SIGEDGE_API size_t sigedge_save_state(sigedge_client* client,
+                                      uint8_t state[SIGEDGE_MAX_STATE_SIZE]);
+
+/* Continues a saved flow without a handshake. Call it before the first sigedge_process(). Any state
+ * is safe, also an old one or one that another client uses. If it is damaged, expired, or of
+ * another service name, instance, certificate or user, sets `error` as sigedge_open() does, and the
+ * client handshakes. It also does that if no proxy answers within 5 to 7 s, as after a revocation.
+ */
+SIGEDGE_API bool sigedge_resume(sigedge_client* client, const void* state, size_t size, char* error,
+                                size_t error_size);
+
 /* Releases the flow and frees `client`, which may be NULL. Unacknowledged messages are abandoned,
  * and no further event is reported. */
 SIGEDGE_API void sigedge_close(sigedge_client* client);
@@ -296,6 +313,12 @@ SIGEDGE_API bool sigedge_session_set_nat64_address(sigedge_session* session,
 SIGEDGE_API sigedge_result sigedge_session_send(sigedge_session* session, int64_t now_us,
                                                 const void* message, size_t size,
                                                 uint64_t* message_id);
+/* These two also read the wall clock. The first message leaves a round trip sooner if `now_us` has
+ * the same origin in both processes, such as the device's boot. */
+SIGEDGE_API size_t sigedge_session_save_state(sigedge_session* session, int64_t now_us,
+                                              uint8_t state[SIGEDGE_MAX_STATE_SIZE]);
+SIGEDGE_API bool sigedge_session_resume(sigedge_session* session, int64_t now_us, const void* state,
+                                        size_t size, char* error, size_t error_size);
 SIGEDGE_API void sigedge_session_set_receive_paused(sigedge_session* session, bool is_paused);
 SIGEDGE_API void sigedge_session_notify_network_change(sigedge_session* session, int64_t now_us);
 SIGEDGE_API void sigedge_session_notify_wake(sigedge_session* session, int64_t now_us);

@@ -41,6 +41,7 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
   const SecretKey device_key(compute_sha256(
       {to_byte_view("sigedge device"), handshake.instance.bytes, to_byte_view(identity)}));
   connection_options.waits_for_names = true;
+  connection_options.handshake.user = read_token_owner(config.token_path);
   const auto is_own_contact = [device_key](const sip::Uri& contact) {
     return sip::restore_host_alias(device_key, contact.host_port).has_value();
   };
@@ -55,6 +56,8 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
                                              agent->make_connection_callbacks());
   if (!connection) return connection.error();
   agent->connection_ = *std::move(connection);
+  if (!config.state_path.empty())
+    agent->state_file_.emplace(loop, config.state_path, *agent->connection_);
   return agent;
 }
 
@@ -88,6 +91,7 @@ client::ConnectionCallbacks Agent::make_connection_callbacks() {
   callbacks.on_send_complete = std::bind_front(&Agent::complete_send, this);
   callbacks.on_status_change = [this](const client::ClientStatus& status) {
     rules_.set_connected(status.connectivity == client::Connectivity::kConnected);
+    if (state_file_) state_file_->handle_status_change();
     log_status(status);
   };
   callbacks.on_handshake_failure = [](const client::HandshakeFailure& failure) {

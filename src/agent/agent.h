@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "agent/config.h"
+#include "agent/state_file.h"
 #include "client/connection.h"
 #include "sip/agent_rules.h"
 #include "sip/agent_transactions.h"
@@ -47,6 +48,7 @@ class Agent final : private sip::AgentTransactionOutput {
   sip::AgentTransactions transactions_{*this};
   net::Timer timer_;
   std::unique_ptr<client::Connection> connection_;
+  std::optional<StateFile> state_file_;
 };
 
 }  // namespace sigedge::agent

@@ -35,6 +35,7 @@ struct AgentConfig {
 
   SocketAddress listen_address = {IpAddress::from_ipv4({127, 0, 0, 1}), 5060};
   std::optional<SocketAddress> admin_address;
+  std::string state_path;  // From the command line, because agents can share a configuration.
   std::vector<IpAddress> phone_ips;
   // The agent's instance is derived from this and `listen_address`, so it is stable across
   // restarts and differs between agents that share a file.

@@ -208,6 +208,8 @@ void CommandLine::add_node_commands() {
                   "Serve SIP over UDP and TCP");
   add_text_option(agent, "--admin-listen", "HOST:PORT", node_.admin_address,
                   "Serve /ready and /metrics");
+  add_text_option(agent, "--state-file", "FILE", node_.state_path,
+                  "Save the flow here, and resume it at the next start");
 }
 
 // Returns the option --core, which each of the others needs.

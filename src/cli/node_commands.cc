@@ -1,6 +1,7 @@
 #include "cli/node_commands.h"
 
 #include "agent/agent_process.h"
+#include "agent/state_file.h"
 #include "client/probe.h"
 #include "gateway/gateway_process.h"
 #include "listener/listener_process.h"
@@ -48,6 +49,8 @@ Result<> run_agent(const NodeArguments& arguments) {
   if (result) {
     result = override_address("--admin-listen", arguments.admin_address, config->admin_address);
   }
+  config->state_path = arguments.state_path;
+  if (result) result = agent::check_state_path(config->state_path);
   return result && !arguments.check_only ? agent::run_agent(*config) : result;
 }
 

@@ -13,6 +13,7 @@ struct NodeArguments {
   // For an agent. If not empty, these replace the addresses in its configuration.
   std::string listen_address;
   std::string admin_address;
+  std::string state_path;
 };
 
 // `role` is kProxy, kStore, kGateway or kListener.

@@ -218,6 +218,14 @@ void Connection::abandon_flow() {
   state_->session_.abandon_flow();
 }
 
+Result<> Connection::resume_flow(ByteView state) {
+  return state_->session_.resume_flow({state_->start_input(), net::read_wall_time()}, state);
+}
+
+Bytes Connection::save_flow() const {
+  return state_->session_.save_flow({net::read_monotonic_time(), net::read_wall_time()});
+}
+
 Result<std::uint64_t, SendError> Connection::send_message(Bytes message) {
   return state_->session_.send_message(state_->start_input(), std::move(message));
 }

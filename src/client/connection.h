@@ -56,6 +56,10 @@ class Connection {
   // Like close_flow(), but sends and allocates nothing, and is safe after an exception.
   void abandon_flow();
 
+  // See Session::resume_flow(). Call it before the loop runs.
+  Result<> resume_flow(ByteView state);
+  [[nodiscard]] Bytes save_flow() const;
+
   // Returns the number that on_send_complete will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(Bytes message);
   // See Session::set_receive_paused().

@@ -292,10 +292,11 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   // Without a plan, the round asks the other routes too, whose clocks may confirm this one.
   if (has_plan && !route.is_clock_behind) {
     const std::optional<GatewayOfferFrame> offer = route.path.offer;
+    const ProxyId proxy_id = route.entry.proxy_id;
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
-    if (!has_traffic_classes_ && sealer_.get_client_epoch() != ClientEpoch{}) request_renewal();
+    if (plan != nullptr) record_resumption_support(proxy_id, *plan);
     paths_.record_plan(plan, offer);
   }
   if (const auto* alternate = find_frame<AlternateRoutesFrame>(frames)) {

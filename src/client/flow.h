@@ -32,7 +32,7 @@ class Flow final : private PathOutput {
   static std::unique_ptr<Flow> resume_flow(const DeviceTime& now, const SavedFlow& saved,
                                            const ClientOptions& options, RandomSource& random,
                                            ClientOutput& output, PacketBudget& budget);
-  // Returns nothing unless every proxy is known to be able to resume the flow.
+  // Returns nothing unless a route's proxy is known to be able to resume the flow.
   [[nodiscard]] std::optional<SavedFlow> save_flow(const DeviceTime& now) const;
 
   // The returned frames refer to `buffer`.
@@ -103,6 +103,7 @@ class Flow final : private PathOutput {
   [[nodiscard]] bool is_route_address(const SocketAddress& address) const;
 
   // flow_resumption.cc.
+  void record_resumption_support(ProxyId planner_id, const RoutePlanFrame& plan);
   void skip_sequence_numbers(std::uint64_t count);
 
   // flow_clock.cc: cluster time.
@@ -121,6 +122,7 @@ class Flow final : private PathOutput {
   ClusterTime expires_at_;
   DatagramSealer sealer_;
   std::uint32_t renewal_sequence_number_ = kMaxDatagramCountPerKey;
+  ProxyId planner_id_{};  // Of the latest RoutePlanFrame.
   MonotonicTime resumption_deadline_ = kNoDeadline;
   // Until then, a second process that takes the flow is running beside this one.
   MonotonicTime concurrent_use_deadline_ = MonotonicTime::min();

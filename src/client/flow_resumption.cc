@@ -51,9 +51,16 @@ std::unique_ptr<Flow> Flow::resume_flow(const DeviceTime& now, const SavedFlow& 
   return flow;
 }
 
-// A proxy that lacks traffic classes also lacks client epochs.
+// Exactly the proxies that make plans know client epochs. With traffic classes, all do.
 std::optional<SavedFlow> Flow::save_flow(const DeviceTime& now) const {
-  if (!has_traffic_classes_ || is_retired_ || is_expired(now.monotonic)) return std::nullopt;
+  if (is_retired_ || is_expired(now.monotonic)) return std::nullopt;
+  RouteIndexes indexes = rank_routes(routes_);
+  if (!has_traffic_classes_) {
+    auto* const planner = std::ranges::find(
+        indexes, planner_id_, [&](std::uint8_t index) { return routes_[index].entry.proxy_id; });
+    if (planner == indexes.end()) return std::nullopt;
+    std::rotate(indexes.begin(), planner, planner + 1);
+  }
   SavedFlow saved{.grant = {.flow_id = id_,
                             .issued_at = get_cluster_time(now.monotonic),
                             .expires_at = expires_at_,
@@ -65,7 +72,7 @@ std::optional<SavedFlow> Flow::save_flow(const DeviceTime& now) const {
                   .was_time_confirmed = is_time_confirmed_,
                   .renew_at = renew_at_,
                   .carrier = paths_.get_carrier()};
-  for (const std::uint8_t index : rank_routes(routes_)) {
+  for (const std::uint8_t index : indexes) {
     if (saved.routes.size() == kRouteCount) break;
     const Route& route = routes_[index];
     saved.grant.routes.entries.push_back(route.entry);
@@ -86,6 +93,16 @@ void Flow::handle_sequence_floor(MonotonicTime now, ProxyId proxy_id,
     concurrent_use_deadline_ = now + 2 * paths_.get_policy().interval;
   }
   paths_.record_network_change(now, random);
+}
+
+// A proxy that has just started also withholds the flag, so that alone is no reason to renew.
+void Flow::record_resumption_support(ProxyId planner_id, const RoutePlanFrame& plan) {
+  planner_id_ = planner_id;
+  if (plan.has_traffic_classes || sealer_.get_client_epoch() == ClientEpoch{}) return;
+  const auto has_never_replied = [](const Route& route) {
+    return route.latest_echo == 0 && route.path.timeout_count != 0;
+  };
+  if (std::ranges::any_of(routes_, has_never_replied)) request_renewal();
 }
 
 void Flow::skip_sequence_numbers(std::uint64_t count) {

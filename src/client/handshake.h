@@ -34,6 +34,8 @@ struct HandshakeOptions {
   // The key of `tls_context` signs with net::SigningTask::wait_for_signature().
   bool signs_asynchronously = false;
   TlsEngineFactory create_tls_engine = create_tls_session;
+  // Names the owner of the tokens, to whom saved state is bound. No proxy receives it.
+  std::string user;
 };
 
 struct HandshakeSuccess {

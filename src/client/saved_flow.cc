@@ -75,7 +75,6 @@ Bytes encode_saved_flow(const SavedFlow& flow, const Digest& owner) {
   write_flag(writer, flow.carrier.transport == Transport::kTcp);
   write_flag(writer, flow.carrier.ip_version == IpVersion::kIpv6);
   for (const SavedRoute& route : flow.routes) write_route(writer, route);
-  write_sized_bytes(writer, to_byte_view(flow.identity));
   writer.write_bytes(compute_sha256({state}));
   return state;
 }
@@ -91,11 +90,13 @@ Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
   ByteReader reader(content);
   reader.read_bytes(kSavedFlowPrefix.size());
   if (reader.read_array<sizeof(Digest)>() != owner) {
-    return make_error("the flow was saved with another service name, instance or certificate");
+    return make_error(
+        "the flow was saved with another service name, instance, certificate or user");
   }
   const std::optional<FlowResponse> response = decode_flow_response(read_sized_bytes(reader));
   const auto* grant = response ? std::get_if<FlowGrant>(&*response) : nullptr;
-  if (grant == nullptr) return make_error("the saved flow has no valid grant");
+  if (grant == nullptr || grant->routes.entries.empty())
+    return make_error("the saved flow has no valid grant");
 
   SavedFlow flow{
       .grant = *grant,
@@ -107,7 +108,6 @@ Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
                   read_flag(reader) ? IpVersion::kIpv6 : IpVersion::kIpv4}};
   while (flow.routes.size() < grant->routes.entries.size())
     flow.routes.push_back(read_route(reader));
-  flow.identity = to_string_view(read_sized_bytes(reader));
   if (!reader.is_complete()) return make_error("the saved flow has an invalid field");
   return flow;
 }

@@ -2,7 +2,6 @@
 // no counter, so it is safe in any number of copies (journal/1280-client-epochs.md).
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -38,7 +37,6 @@ struct SavedFlow {
   ClusterTime renew_at;
   Carrier carrier;
   std::vector<SavedRoute> routes;  // One for each entry of `grant.routes`.
-  std::string identity;
 };
 
 // `owner` names the configuration that may resume the flow. The result contains its secret.

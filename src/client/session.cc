@@ -40,6 +40,35 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
       identity_(handshake_options_.tls_context->get_certificate_info().identity),
       client_(std::make_unique<Client>(options_, random, static_cast<ClientOutput&>(*this))) {}
 
+Result<> Session::resume_flow(const DeviceTime& now, ByteView state) {
+  std::string serial = handshake_options_.tls_context->get_certificate_info().serial;
+  const Result<Digest> owner = compute_state_owner(serial);
+  if (!owner) return owner.error();
+  const Result<SavedFlow> saved = decode_saved_flow(state, *owner);
+  if (!saved) return saved.error();
+  now_ = now.monotonic;
+  if (Result<> result = client_->resume_flow(now, *saved); !result) return result;
+  // The configured names have yet to resolve.
+  if (options_.proxy_addresses.empty()) {
+    for (const RouteEntry& entry : saved->grant.routes.entries)
+      options_.proxy_addresses.push_back(entry.address);
+  }
+  identity_ = saved->grant.identity;
+  certificate_serial_ = std::move(serial);
+  record_grant(saved->grant, saved->estimate_cluster_time(now));
+  return {};
+}
+
+// The flow that a new certificate is about to replace is saved as that of the previous one.
+Bytes Session::save_flow(const DeviceTime& now) const {
+  std::optional<SavedFlow> saved = client_->save_flow(now);
+  const Result<Digest> owner = compute_state_owner(
+      connected_credentials_ ? connected_credentials_->first : certificate_serial_);
+  if (!saved || !owner) return {};
+  saved->grant.identity = identity_;
+  return encode_saved_flow(*saved, *owner);
+}
+
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
   now_ = now;
   sip::Message parsed = sip::parse_message(to_string_view(message));
@@ -285,6 +314,25 @@ void Session::deliver_message(ByteView content) {
   deliver_isolated_message(call_isolator_.isolate_message(content));
 }
 
+Result<Digest> Session::compute_state_owner(std::string_view certificate_serial) const {
+  const HandshakeOptions& options = handshake_options_;
+  const bool has_certificate = options.tls_context->has_certificate();
+  if (!has_certificate && options.user.empty()) {
+    return Error{"user is not set, expected the name of the tokens' owner"};
+  }
+  const std::string names = fmt::format("{}\n{}\n{}", options.service_name, certificate_serial,
+                                        has_certificate ? identity_ : options.user);
+  return compute_sha256({options.instance.bytes, to_byte_view(names)});
+}
+
+void Session::record_grant(const FlowGrant& grant, ClusterTime cluster_time) {
+  keepalive_interval_ = grant.keepalive.interval;
+  if (!has_reported_expiry_ && handshake_options_.tls_context->has_certificate()) {
+    expiry_report_deadline_ =
+        now_ + (compute_replacement_time(*handshake_options_.tls_context) - cluster_time);
+  }
+}
+
 void Session::deliver_isolated_message(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   if (!registration_renewer_.receive_message(now_, parsed)) return;
@@ -393,11 +441,7 @@ void Session::finish_handshake(HandshakeResult result) {
   if (result) {
     ++counters_.established_handshakes;
     last_handshake_failure_.reset();
-    keepalive_interval_ = result->grant.keepalive.interval;
-    if (!has_reported_expiry_ && handshake_options_.tls_context->has_certificate()) {
-      expiry_report_deadline_ = now_ + (compute_replacement_time(*handshake_options_.tls_context) -
-                                        result->grant.issued_at);
-    }
+    record_grant(result->grant, result->grant.issued_at);
     if (request.reason == HandshakeReason::kSilence) {
       registration_renewer_.record_flow_loss();
       recover_bindings();
@@ -428,7 +472,11 @@ void Session::update_status() {
 }
 
 void Session::update_registration_flow(const ClientStatus& status) {
-  registration_renewer_.set_flow(now_, encode_hex(status.flow_id.bytes));
+  // The name is in Call-IDs and branches, which must differ between the processes of a flow.
+  std::string flow_name = encode_hex(status.flow_id.bytes);
+  if (status.client_epoch != ClientEpoch{})
+    flow_name += fmt::format("{:016x}", static_cast<std::uint64_t>(status.client_epoch));
+  registration_renewer_.set_flow(now_, std::move(flow_name));
   const std::pair credentials(certificate_serial_, status.requested_renewal_count);
   const auto previous = std::exchange(connected_credentials_, credentials);
   if (!previous || previous->first != certificate_serial_) {

@@ -42,6 +42,12 @@ class Session final : private ClientOutput {
   // `random` must outlive the Session. The first handle_timeout() starts a handshake.
   Session(ClientOptions options, HandshakeOptions handshake_options, RandomSource& random);
 
+  // Continues the flow of an earlier process. Call it before the first handle_timeout(). If it
+  // fails, nothing changes, and the Session handshakes.
+  Result<> resume_flow(const DeviceTime& now, ByteView state);
+  // Returns the secret state for resume_flow(), or nothing if the flow cannot be resumed.
+  [[nodiscard]] Bytes save_flow(const DeviceTime& now) const;
+
   // Returns the number that SendCompleted will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message);
 
@@ -128,6 +134,8 @@ class Session final : private ClientOutput {
   void deliver_message(ByteView content) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  [[nodiscard]] Result<Digest> compute_state_owner(std::string_view certificate_serial) const;
+  void record_grant(const FlowGrant& grant, ClusterTime cluster_time);
   void deliver_isolated_message(Bytes message);
   void send_internal_messages();
   void receive_datagram(ByteView datagram, ArrivalPath path);

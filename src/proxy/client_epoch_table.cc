@@ -13,6 +13,7 @@ void ClientEpochTable::promote_candidate(Flow& flow) {
   flow.window = std::exchange(entry.candidate_window, DenseReplayWindow(flow.window.get_highest()));
   flow.keys.epoch_number = 0;
   flow.has_path = false;
+  ++promotion_count_;
 }
 
 void ClientEpochTable::remove_flow(const Flow& flow) {

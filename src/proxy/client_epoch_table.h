@@ -45,6 +45,7 @@ class ClientEpochTable {
   }
   // Returns the highest sequence number that any client epoch of `flow` has had accepted.
   [[nodiscard]] std::uint32_t get_highest(const Flow& flow) const;
+  [[nodiscard]] std::uint64_t get_promotion_count() const { return promotion_count_; }
 
  private:
   struct Entry {
@@ -62,6 +63,7 @@ class ClientEpochTable {
   [[nodiscard]] const Entry& get_entry(const Flow& flow) const;
 
   std::array<absl::flat_hash_map<const Flow*, Entry>, kSegmentCount> segments_;
+  std::uint64_t promotion_count_ = 0;
 };
 
 }  // namespace sigedge::proxy

@@ -193,6 +193,7 @@ WorkerStatistics Worker::get_statistics() const {
   WorkerStatistics statistics = statistics_;
   statistics.flow_count = flows_.get_flow_count();
   statistics.replay_floor_count = replay_floors_.get_floor_count();
+  statistics.resumption_count = client_epochs_.get_promotion_count();
   statistics.trunk_count = trunks_.count_live_trunks();
   statistics.lost_proxy_count = peers_.count_lost_members();
   statistics.restored_hint_count = hints_.get_restored_count();

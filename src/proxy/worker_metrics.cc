@@ -46,6 +46,9 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                          "Flow records requested from the store.")),
       path_validations_(registry.add_counter("sigedge_path_validations_total",
                                              "Phone addresses that answered a challenge.")),
+      resumptions_(
+          registry.add_counter("sigedge_resumptions_total",
+                               "Times that another process of a phone took over its flow.")),
       route_alerts_(registry.add_counter("sigedge_route_alerts_total",
                                          "Datagrams that gave a phone another route list.")),
       resync_prompts_(
@@ -87,6 +90,7 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   downlink_frames_.set_total(worker.downlink_fragment_count);
   record_reads_.set_total(worker.record_read_count);
   path_validations_.set_total(worker.path_validation_count);
+  resumptions_.set_total(worker.resumption_count);
   route_alerts_.set_total(worker.route_list_count);
   resync_prompts_.set_total(worker.resync_prompt_count);
   for (std::size_t index = 0; index < kTrafficClassCount; ++index) {

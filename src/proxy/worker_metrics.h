@@ -43,6 +43,7 @@ class WorkerMetrics {
   service::Counter& downlink_frames_;
   service::Counter& record_reads_;
   service::Counter& path_validations_;
+  service::Counter& resumptions_;
   service::Counter& route_alerts_;
   service::Counter& resync_prompts_;
   service::Counter& send_drops_;

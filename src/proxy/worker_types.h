@@ -85,6 +85,7 @@ struct WorkerStatistics {
   std::uint64_t downlink_fragment_count = 0;
   std::uint64_t record_read_count = 0;
   std::uint64_t path_validation_count = 0;
+  std::uint64_t resumption_count = 0;
   std::uint64_t route_list_count = 0;
   std::uint64_t resync_prompt_count = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};  // By DropReason.

@@ -53,6 +53,13 @@ def test_datagram_headers_match_the_test_vectors(tmp_path):
     ]
 
 
+def test_datagram_of_a_resumed_flow_has_its_client_epoch(tmp_path):
+    path = write_capture(tmp_path, "-u", [f"I{VECTORS['resumed_keepalive_datagram']}"])
+    assert dissect_capture(path, "sigedge", "sigedge.client_epoch", "sigedge.sequence_number") == [
+        (VECTORS["client_epoch"], str(0x79000001))
+    ]
+
+
 def test_uplink_datagram_of_each_class_starts_a_conversation(tmp_path):
     for first_byte in ("10", "12", "14", "16"):
         path = write_capture(tmp_path, "-u", [f"I{first_byte}{VECTORS['keepalive_datagram'][2:]}"])

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -23,6 +25,7 @@ public final class Bridge {
   private final Client client;
   private final DatagramChannel stackChannel = DatagramChannel.open();
   private final InetSocketAddress stackAddress;
+  private final Path statePath;
 
   public static void main(String[] arguments) throws IOException, GeneralSecurityException {
     Bridge bridge = new Bridge(arguments);
@@ -38,6 +41,7 @@ public final class Bridge {
     config.serviceName = arguments[1];
     if (arguments[2].equals("--token")) {
       config.tokenProvider = wasRefused -> readFile(arguments[3]);
+      config.user = arguments[3];
     } else {
       config.certificatePem = readFile(arguments[2]);
       config.privateKey = parsePrivateKey(readFile(arguments[3]));
@@ -45,6 +49,8 @@ public final class Bridge {
     config.authorityPem = readFile(arguments[4]);
     config.instance = arguments[5];
     client = new Client(config, System::nanoTime);
+    statePath = arguments.length > 7 ? Paths.get(arguments[7]).toAbsolutePath() : null;
+    if (statePath != null && Files.exists(statePath)) client.resume(Files.readAllBytes(statePath));
     stackChannel.bind(makeLoopbackAddress(arguments[5]));
     stackAddress = makeLoopbackAddress(arguments[6]);
   }
@@ -77,6 +83,18 @@ public final class Bridge {
     }
   }
 
+  private void saveState() {
+    byte[] state = client.saveState();
+    if (statePath == null || state == null) return;
+    try {
+      // Only its owner can read a temporary file.
+      Path temporaryPath = Files.createTempFile(statePath.getParent(), "state", null);
+      Files.move(Files.write(temporaryPath, state), statePath, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
   private void handleEvent(Event event) {
     if (event.type == Event.Type.MESSAGE) {
       try {
@@ -85,6 +103,7 @@ public final class Bridge {
         throw new UncheckedIOException(error);
       }
     } else if (event.type == Event.Type.STATUS_CHANGED) {
+      saveState();
       Status status = client.getStatus();
       System.out.println(String.format("proxy=%s transport=%s routes=%d handshakes=%d",
           status.proxy, status.transport, status.answeringRouteCount, status.handshakeCount));

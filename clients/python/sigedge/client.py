@@ -36,9 +36,14 @@ class Client:
     Entering makes the first handshake. It raises HandshakeDeniedError on a denial, and
     HandshakeError if no attempt has succeeded within `connect_timeout_s`. Only the process that
     entered can use the client: a copy made by fork() sends nothing.
+
+    With a usable `saved_state` of an earlier client, entering resumes its flow and returns at once.
     """
 
-    def __init__(self, config: Config, connect_timeout_s: float | None = 30) -> None:
+    def __init__(
+        self, config: Config, connect_timeout_s: float | None = 30, saved_state: bytes | None = None
+    ) -> None:
+        self._saved_state = saved_state
         self._config = config
         self._connect_timeout_s = connect_timeout_s
         self._native: NativeClient | None = None
@@ -103,6 +108,15 @@ class Client:
         self._update_receive_pause()
         return message
 
+    def save_state(self) -> bytes | None:
+        """Return the `saved_state` for a later client, or None. It also works after the exit.
+
+        The state is a credential until the flow expires, so store it like a private key.
+        """
+        if self._native:
+            self._saved_state = self._native.save_state()
+        return self._saved_state
+
     def notify_network_change(self) -> None:
         """Call this when the local address has changed or the device has woken."""
         if self._native:
@@ -141,14 +155,26 @@ class Client:
                 native = await asyncio.to_thread(NativeClient, self._config, self._handle_event)
                 self._native = native
                 asyncio.get_running_loop().add_reader(native.descriptor, self._process_events)
-                await self._wait_until(has_flow)
+                if not self._try_resume(native):
+                    await self._wait_until(has_flow)
         except TimeoutError:
             raise HandshakeError(
                 f"no flow within connect_timeout_s={self._connect_timeout_s}; "
                 f"last error: {self._handshake_failure and self._handshake_failure.error}"
             ) from None
 
+    def _try_resume(self, native: NativeClient) -> bool:
+        if not self._saved_state:
+            return False
+        try:
+            native.resume_flow(bytes(self._saved_state))
+        except ValueError as error:
+            logger.info("cannot resume: %s", error)
+            return False
+        return True
+
     def _close(self, reason: str) -> None:
+        self.save_state()
         self._close_reason = self._close_reason or reason
         self._status = self._status._replace(routes=())
         self._replace_token_task(None)

@@ -18,6 +18,7 @@ class Config:
 
     `token_provider` replaces `certificate_path` and `key_path`, and returns the JWT of each
     handshake. That may be a cached one, unless its argument says that the last one was refused.
+    Saved state then needs `user`, which is any name of the tokens' owner.
     """
 
     proxy_addresses: Sequence[Address]
@@ -27,6 +28,7 @@ class Config:
     key_path: Path | str | None = None
     token_provider: Callable[[bool], Awaitable[str]] | None = None
     instance_id: bytes
+    user: str | None = None
     disable_tcp_fallback: bool = False
 
     def __post_init__(self) -> None:

@@ -18,6 +18,7 @@ from sigedge.config import Address, Config
 
 LIBRARY_NAME = "libsigedge.so.0"
 ERROR_BUFFER_SIZE = 512
+MAX_STATE_SIZE = 1024
 
 
 class EventType(enum.IntEnum):
@@ -53,7 +54,7 @@ class _ConfigStruct(ctypes.Structure):
         ("certificate", c_char_p), ("key", c_char_p), ("authority", c_char_p),
         ("instance", c_char_p), ("credentials_are_pem", c_bool), ("disable_tcp_fallback", c_bool),
         ("sign", c_void_p), ("sign_data", c_void_p), ("instance_id", c_char_p),
-        ("signs_asynchronously", c_bool), ("uses_token", c_bool),
+        ("signs_asynchronously", c_bool), ("uses_token", c_bool), ("user", c_char_p),
     ]
 
 
@@ -101,6 +102,9 @@ def load_library() -> ctypes.CDLL:
         library.sigedge_send.argtypes = [c_void_p, c_char_p, c_size_t, POINTER(c_uint64)]
         library.sigedge_set_receive_paused.argtypes = [c_void_p, c_bool]
         library.sigedge_provide_token.argtypes = [c_void_p, c_char_p]
+        library.sigedge_resume.argtypes = [c_void_p, c_char_p, c_size_t, c_char_p, c_size_t]
+        library.sigedge_resume.restype = c_bool
+        library.sigedge_save_state.restype = c_size_t
         library.sigedge_get_status.restype = POINTER(_StatusStruct)
     except (OSError, AttributeError) as error:
         raise ImportError(
@@ -143,6 +147,7 @@ class NativeClient:
             authority=os.fsencode(config.authority_path),
             instance_id=bytes(config.instance_id),
             disable_tcp_fallback=config.disable_tcp_fallback,
+            user=config.user.encode() if config.user else None,
             uses_token=config.token_provider is not None,
         )
         self._library = load_library()
@@ -157,6 +162,17 @@ class NativeClient:
         # No other method may be called after close().
         self.close = weakref.finalize(self, self._library.sigedge_close, self._handle)
         self.close.atexit = False  # A daemon thread may still be using the client.
+
+    def resume_flow(self, state: bytes) -> None:
+        """Raise ValueError if `state` is unusable, upon which the client handshakes."""
+        error = ctypes.create_string_buffer(ERROR_BUFFER_SIZE)
+        if not self._library.sigedge_resume(self._handle, state, len(state), error, len(error)):
+            raise ValueError(error.value.decode(errors="replace"))
+
+    def save_state(self) -> bytes | None:
+        state = ctypes.create_string_buffer(MAX_STATE_SIZE)
+        size = self._library.sigedge_save_state(self._handle, state)
+        return state.raw[:size] or None
 
     def process_events(self) -> None:
         self._library.sigedge_process(self._handle)

@@ -113,6 +113,25 @@ sigedge_client* sigedge_open(const sigedge_config* config, sigedge_callback call
   return client.release();
 }
 
+size_t sigedge_save_state(sigedge_client* client, uint8_t state[SIGEDGE_MAX_STATE_SIZE]) {
+  std::size_t size = 0;
+  client->run_guarded(
+      [&] { size = sigedge::client::copy_state(client->connection->save_flow(), state); });
+  return size;
+}
+
+bool sigedge_resume(sigedge_client* client, const void* state, size_t size, char* error,
+                    size_t error_size) {
+  return report_error(error, error_size, [&] {
+    Result<> result = sigedge::Error{"the client has failed"};
+    client->run_guarded([&] {
+      client->guard.claim_ownership();
+      result = client->connection->resume_flow({static_cast<const std::uint8_t*>(state), size});
+    });
+    return result;
+  });
+}
+
 void sigedge_close(sigedge_client* client) {
   if (client == nullptr) return;
   if (!client->run_guarded([&] { client->connection->close_flow(); })) {

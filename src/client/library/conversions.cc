@@ -14,6 +14,7 @@
 namespace sigedge::client {
 
 static_assert(SIGEDGE_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
+static_assert(SIGEDGE_MAX_STATE_SIZE == kMaxSavedFlowSize);
 static_assert(SIGEDGE_INSTANCE_ID_SIZE == InstanceId::kSize);
 static_assert(SIGEDGE_STATE_CONNECTED == static_cast<int>(Connectivity::kConnected));
 static_assert(SIGEDGE_STATE_INTERRUPTED == static_cast<int>(Connectivity::kInterrupted));
@@ -86,12 +87,18 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
                           ? make_instance_id(config.instance)
                           : InstanceId{copy_prefix<InstanceId::kSize>(
                                 ByteView(config.instance_id, InstanceId::kSize))},
-          .signs_asynchronously = config.signs_asynchronously};
+          .signs_asynchronously = config.signs_asynchronously,
+          .user = config.user != nullptr ? config.user : ""};
 }
 
 Result<std::string> convert_token(const char* token) {
   if (token == nullptr) return Error{"the application has no token"};
   return std::string(token);
+}
+
+std::size_t copy_state(ByteView state, std::uint8_t* output) {
+  ByteWriter(MutableByteView(output, kMaxSavedFlowSize)).write_bytes(state);
+  return state.size();
 }
 
 sigedge_address convert_address(const SocketAddress& address) {

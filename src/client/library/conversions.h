@@ -26,6 +26,8 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
 
 Result<std::string> convert_token(const char* token);
 
+// Returns the size.
+std::size_t copy_state(ByteView state, std::uint8_t* output);
 sigedge_address convert_address(const SocketAddress& address);
 // The results refer to the arguments.
 sigedge_event make_message_event(ByteView message);

@@ -18,6 +18,12 @@ struct sigedge_session {
     return now = std::max(now, MonotonicTime(sigedge::Duration(now_us)));
   }
 
+  sigedge::client::DeviceTime read_device_time(std::int64_t now_us) {
+    const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+    return {advance_time(now_us),
+            sigedge::ClusterTime(std::chrono::floor<sigedge::Duration>(wall_time))};
+  }
+
   // Like report_error(), for a `function` that changes the session.
   template <typename Function>
   bool run_update(char* error, std::size_t error_size, const Function& function) {
@@ -189,6 +195,25 @@ sigedge_result sigedge_session_send(sigedge_session* session, int64_t now_us, co
         session->core->send_message(session->advance_time(now_us), std::move(content)), message_id);
   });
   return result;
+}
+
+size_t sigedge_session_save_state(sigedge_session* session, int64_t now_us,
+                                  uint8_t state[SIGEDGE_MAX_STATE_SIZE]) {
+  std::size_t size = 0;
+  session->guard.run_function([&] {
+    size = sigedge::client::copy_state(session->core->save_flow(session->read_device_time(now_us)),
+                                       state);
+  });
+  return size;
+}
+
+bool sigedge_session_resume(sigedge_session* session, int64_t now_us, const void* state,
+                            size_t size, char* error, size_t error_size) {
+  return session->run_update(error, error_size, [&] {
+    session->guard.claim_ownership();
+    return session->core->resume_flow(session->read_device_time(now_us),
+                                      sigedge::client::view_bytes(state, size));
+  });
 }
 
 void sigedge_session_set_receive_paused(sigedge_session* session, bool is_paused) {

@@ -167,6 +167,7 @@ class Cluster:
         config_path: Path | None = None,
         wait: bool = True,
         address: Address | None = None,
+        state_path: Path | None = None,
     ) -> Node:
         """Start an agent, whose `address` speaks SIP; with `wait`, until it has a flow.
 
@@ -186,6 +187,7 @@ class Cluster:
                 str(self.executable), "agent",
                 "--config", str(config_path or self.agent_config_path),
                 "--listen", str(address), "--admin-listen", str(admin_address),
+                *(["--state-file", str(state_path)] if state_path else []),
             ],
             "data_directory": None,
         }

@@ -47,6 +47,7 @@ class ConfigStruct(ctypes.Structure):
         ("instance_id", ctypes.c_void_p),
         ("signs_asynchronously", ctypes.c_bool),
         ("uses_token", ctypes.c_bool),
+        ("user", ctypes.c_char_p),
     ]
 
 
@@ -169,6 +170,17 @@ class LibraryPhone:
         error = ctypes.create_string_buffer(512)
         config = ctypes.byref(self._make_config(overrides))
         if not self.call_function("set_credentials", config, error, ctypes.c_size_t(len(error))):
+            raise ValueError(error.value.decode())
+
+    def save_state(self) -> bytes:
+        state = ctypes.create_string_buffer(1024)
+        return ctypes.string_at(state, self.call_function("save_state", state))
+
+    def resume_flow(self, state: bytes) -> None:
+        self._library.sigedge_resume.restype = ctypes.c_bool
+        error = ctypes.create_string_buffer(512)
+        sizes = ctypes.c_size_t(len(state)), ctypes.c_size_t(len(error))
+        if not self.call_function("resume", state, sizes[0], error, sizes[1]):
             raise ValueError(error.value.decode())
 
     def complete_signature(self, request_id: int, signature: bytes) -> None:

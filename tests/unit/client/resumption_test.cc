@@ -19,8 +19,7 @@ SavedFlow make_saved_flow() {
           .saved_at = kSavedAt,
           .was_time_confirmed = true,
           .renew_at = kSaveTime + 4h,
-          .routes = {{.offer = GatewayOfferFrame{.gateway_ids = {GatewayId{7}}}}},
-          .identity = "sip:alice@example.net"};
+          .routes = {{.offer = GatewayOfferFrame{.gateway_ids = {GatewayId{7}}}}}};
 }
 
 class ResumptionTest : public testing::Test, public ClientOutput {
@@ -50,7 +49,7 @@ class ResumptionTest : public testing::Test, public ClientOutput {
     now_ = kSavedAt.monotonic + monotonic_elapsed;
     uplinks_.clear();
     client_.emplace(options_, random_, *this);
-    return client_->resume_flow({now_, kSavedAt.wall + wall_elapsed}, make_saved_flow());
+    return client_->resume_flow({now_, kSavedAt.wall + wall_elapsed}, saved_);
   }
 
   Bytes seal_downlink(const FrameList& frames, std::uint64_t echo, ClientEpoch client_epoch,
@@ -75,7 +74,7 @@ class ResumptionTest : public testing::Test, public ClientOutput {
   void validate_path(bool has_traffic_classes = true) {
     send_reply({KeepaliveReplyFrame{static_cast<std::uint32_t>(now_.time_since_epoch() / 1ms),
                                     kSaveTime + 1h, /*is_path_validated=*/true},
-                RoutePlanFrame{1, has_traffic_classes}});
+                RoutePlanFrame{2, has_traffic_classes}});
   }
 
   void send_higher_floor() {
@@ -90,6 +89,7 @@ class ResumptionTest : public testing::Test, public ClientOutput {
   std::uint64_t get_latest_number() { return uplinks_.back().header.sequence_number; }
 
   ClientOptions options_{.proxy_addresses = {{.port = 1}}};
+  SavedFlow saved_ = make_saved_flow();
   simulator::SeededRandom random_{1};
   MonotonicTime now_;
   DatagramSealer sealer_{Direction::kDownlink, 1};
@@ -144,12 +144,30 @@ TEST_F(ResumptionTest, HandshakesAfterFiveToSevenSecondsOnlyIfNoProxyAnswers) {
   EXPECT_EQ(handshake_count_, 1);
 }
 
-TEST_F(ResumptionTest, RenewsAndSavesNothingIfAProxyLacksClientEpochs) {
-  ASSERT_TRUE(restart_client(1h, 1h));
-  validate_path(/*has_traffic_classes=*/false);
-  advance_time(50ms);
-  EXPECT_EQ(handshake_count_, 1);
+TEST_F(ResumptionTest, RenewsIfAProxyThatMayLackClientEpochsNeverReplies) {
+  saved_.grant.routes.entries.push_back({ProxyId{2}, {.port = 2}, Epoch{{2}}});
+  saved_.routes.resize(2);
+  for (const bool has_traffic_classes : {true, false}) {
+    ASSERT_TRUE(restart_client(1h, 1h));
+    validate_path(has_traffic_classes);
+    advance_time(1s);
+    EXPECT_EQ(handshake_count_, 0);
+    for (int count = 0; count < 70; ++count) {
+      advance_time(500ms);
+      validate_path(has_traffic_classes);
+    }
+    EXPECT_EQ(handshake_count_, has_traffic_classes ? 0 : 1);
+  }
+}
+
+TEST_F(ResumptionTest, SavesNothingUntilAProxyHasSentAPlan) {
+  client_.emplace(options_, random_, *this);
+  client_->handle_handshake_success(now_, saved_.grant, {});
+  send_reply({KeepaliveReplyFrame{.cluster_time = kSaveTime, .is_path_validated = true}});
   EXPECT_FALSE(client_->save_flow({now_, {}}));
+  client_->handle_network_change(now_);
+  validate_path(/*has_traffic_classes=*/false);
+  EXPECT_TRUE(client_->save_flow({now_, {}}));
 }
 
 TEST_F(ResumptionTest, SkipsOnlyAFloorAboveItsOwnNumbers) {
@@ -204,7 +222,7 @@ TEST(SavedFlowTest, RoundTripsAndRejectsAnyDamageAndAnotherOwner) {
   SavedFlow saved = make_saved_flow();
   saved.grant.routes.entries.resize(kRouteCount);
   saved.routes.resize(kRouteCount, saved.routes[0]);
-  saved.identity.resize(kMaxIdentitySize, 'x');
+  saved.grant.identity.resize(kMaxIdentitySize, 'x');
   const Bytes state = encode_saved_flow(saved, kOwner);
   const Result<SavedFlow> decoded = decode_saved_flow(state, kOwner);
   ASSERT_TRUE(decoded);

@@ -42,7 +42,8 @@ public final class Client {
   /** `nanosecondClock` must advance during suspend, as SystemClock::elapsedRealtimeNanos does. */
   public Client(Config config, LongSupplier nanosecondClock) throws IOException {
     this.nanosecondClock = nanosecondClock;
-    startTimeNs = nanosecondClock.getAsLong();
+    // Saved state is dated by the clock's own origin, unless that is in the future.
+    startTimeNs = Math.min(nanosecondClock.getAsLong(), 0);
     privateKey = config.privateKey;
     tokenProvider = config.tokenProvider;
     handle = Session.create(Session.encodeConfig(config));
@@ -72,6 +73,19 @@ public final class Client {
     } finally {
       releaseResources();
     }
+  }
+
+  /**
+   * Continues a saved flow. Call it before {@link #runEventLoop}. If it returns false, `state` is
+   * damaged, expired or of another configuration, and the client handshakes.
+   */
+  public synchronized boolean resume(byte[] state) {
+    return Session.resume(startUpdate(), readTime(), Session.copyToBuffer(state), state.length);
+  }
+
+  /** Returns the secret state for {@link #resume}, or null. Call it after STATUS_CHANGED. */
+  public synchronized byte[] saveState() {
+    return Session.saveState(getHandle(), readTime());
   }
 
   /** Returns the ID that a SEND_ACKNOWLEDGED or SEND_FAILED event will have. */

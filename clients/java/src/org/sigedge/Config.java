@@ -19,4 +19,7 @@ public final class Config {
   public PrivateKey privateKey;
 
   public TokenProvider tokenProvider;
+
+  /** With `tokenProvider`, saved state needs any name of the tokens' owner. */
+  public String user;
 }

@@ -37,7 +37,8 @@ final class Session {
           "tokenProvider and a certificate or key are set, expected only one");
     }
     return encodeTexts(config.proxies, config.serviceName, config.certificatePem,
-        config.authorityPem, config.instance, config.tokenProvider != null ? "token" : "");
+        config.authorityPem, config.instance, config.user,
+        config.tokenProvider != null ? "token" : "");
   }
 
   /** An empty result fails the handshake, which is then retried. */
@@ -62,6 +63,8 @@ final class Session {
   }
 
   static native long create(ByteBuffer config);
+  static native byte[] saveState(long handle, long nowUs);
+  static native boolean resume(long handle, long nowUs, ByteBuffer state, int size);
   static native void closeFlow(long handle);
   static native void destroy(long handle);
 

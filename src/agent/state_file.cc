@@ -1,0 +1,83 @@
+#include "agent/state_file.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "net/file.h"
+#include "net/socket.h"
+#include "service/log.h"
+
+namespace sigedge::agent {
+namespace {
+
+// A write syncs the disk, so one that only updates the routes waits until they have settled.
+constexpr Duration kRouteUpdateDelay = 1s;
+constexpr Duration kRetryDelay = 5s;
+
+}  // namespace
+
+Result<> check_state_path(const std::string& path) {
+  if (path.empty()) return {};
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  if (exists(status) && !is_regular_file(status)) {
+    return make_error("cannot use --state-file {}: it is not a regular file", path);
+  }
+  if (access((std::filesystem::path(path).parent_path() / ".").c_str(), W_OK) != 0) {
+    return make_error("cannot write to the directory of --state-file {}: {}", path,
+                      net::describe_errno(errno));
+  }
+  return {};
+}
+
+std::string read_token_owner(const std::string& token_path) {
+  const Result<std::string> token = net::read_text_file(token_path);
+  if (!token) return {};
+  const std::vector<std::string> parts = absl::StrSplit(*token, '.');
+  std::string payload;
+  if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[1], &payload)) return {};
+  auto claims = nlohmann::json::parse(payload, nullptr, /*allow_exceptions=*/false);
+  if (!claims.is_object() || !claims["iss"].is_string() || !claims["sub"].is_string()) return {};
+  return claims["iss"].dump() + claims["sub"].dump();
+}
+
+StateFile::StateFile(net::EventLoop& loop, std::string path, client::Connection& connection)
+    : path_(std::move(path)), connection_(connection), timer_(loop, [this] { write_state(); }) {
+  if (access(path_.c_str(), F_OK) != 0) return;
+  const Result<std::string> state = net::read_text_file(path_, client::kMaxSavedFlowSize);
+  if (const Result<> result =
+          state ? connection.resume_flow(to_byte_view(*state)) : state.error()) {
+    saved_flow_id_ = connection.get_status().flow_id;
+    service::log_info("resuming the saved flow", {{"flow", saved_flow_id_}});
+  } else {
+    service::log_warning("cannot resume the saved flow",
+                         {{"path", path_}, {"error", result.error()}});
+  }
+}
+
+void StateFile::handle_status_change() {
+  if (connection_.get_status().flow_id != saved_flow_id_) return write_state();
+  timer_.start_after(kRouteUpdateDelay);
+}
+
+void StateFile::write_state() {
+  const client::ClientStatus status = connection_.get_status();
+  if (status.connectivity != client::Connectivity::kConnected) return;
+  saved_flow_id_ = status.flow_id;
+  const Bytes state = connection_.save_flow();
+  if (state.empty()) {
+    unlink(path_.c_str());
+    return timer_.start_after(kRetryDelay);
+  }
+  const Result<> result =
+      net::write_file_atomically(path_, to_string_view(state), 0600, net::IfExists::kReplace);
+  if (result) return;
+  service::log_warning("cannot save the flow", {{"error", result.error()}});
+  timer_.start_after(kRetryDelay);
+}
+
+}  // namespace sigedge::agent
