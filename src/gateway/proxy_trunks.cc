@@ -39,7 +39,8 @@ std::optional<ProxyId> ProxyTrunks::touch_trunk(MonotonicTime now, TrunkId trunk
   const auto entry = trunks_.find(trunk_id);
   if (entry == trunks_.end()) return std::nullopt;
   Trunk& trunk = entry->second;
-  trunk.last_heard_at = now;
+  if (now - std::exchange(trunk.last_heard_at, now) > timing::kMaxTrunkTransitTime)
+    trunk.resumed_at = now;
   trunk.is_unresponsive = false;
   return trunk.is_identified ? trunk.proxy_id : std::nullopt;
 }
@@ -204,11 +205,14 @@ bool ProxyTrunks::has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const 
   });
 }
 
-// Only an avoided gateway's fragments have a faster way.
+// Only an avoided gateway's fragments have a faster way. After a silence, it may be avoided and not
+// know it yet. A fragment that a link's queue has delayed would only pass that queue twice more.
 bool ProxyTrunks::is_late(MonotonicTime now, TrunkId trunk_id, const ReturnRequest& request,
                           GatewayId own_id) const {
-  return trunks_.at(trunk_id).pings.get_transit_delay(now, request.sent_at) >
-         (is_avoided(own_id) ? timing::kPingInterval : timing::kMaxTrunkTransitTime);
+  const Trunk& trunk = trunks_.at(trunk_id);
+  const Duration delay = trunk.pings.get_transit_delay(now, request.sent_at);
+  if (is_avoided(own_id)) return delay > timing::kPingInterval;
+  return delay > timing::kMaxTrunkTransitTime && now - delay < trunk.resumed_at;
 }
 
 void ProxyTrunks::return_frame(TrunkId trunk_id, const RelayedFrame& relayed) {

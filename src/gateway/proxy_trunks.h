@@ -129,6 +129,7 @@ class ProxyTrunks {
     bool is_unresponsive = false;
     bool is_busy = false;
     MonotonicTime last_answered_at;
+    MonotonicTime resumed_at;  // The end of the latest silence in which fragments became late.
     std::vector<Detour> detours;
     ClusterSummary cluster;  // From the latest ProxyStatus.
     ShortEpoch epoch{};      // Likewise; 0 if it has none.

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include <cmath>
 #include <utility>
 
 #include "gateway/local_responses.h"
@@ -23,8 +24,10 @@ constexpr Duration kMaxMeasuredBatchDuration = 120ms;
 // At the onset of an overload, the trunks still hold requests that an earlier level has admitted.
 // Beyond twice the level's delay and this, phones are evading it with a false priority.
 constexpr Duration kMaxPhoneRequestOvershoot = 2s;
-// The core is asked for more than the worker admits, so that refusals keep telling it the level.
-constexpr double kCoreFractionMargin = 1.1;
+constexpr Duration kUtilizationTimeConstant = 3s;
+// Of the highest fraction, which is 1.3 times the mean. The core thus sends a tenth more than the
+// worker admits, and the refusals of that keep telling it the level.
+constexpr double kCoreFractionMargin = 0.85;
 
 // Verifying the token to find the identity would double the cost of a refusal.
 IdentityHash hash_recipient(const sip::Message& request) {
@@ -134,6 +137,9 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
                                    kPushCost * static_cast<double>(pushed_count_));
   }
   was_busy_ = !is_empty();
+  recent_served_count_ =
+      recent_served_count_ * std::exp(-1.0 * elapsed / kUtilizationTimeConstant) +
+      static_cast<double>(served_count_);
   submitted_count_ = pushed_count_ = served_count_ = 0;
   update_controller(now, has_unread_input);
 }
@@ -211,7 +217,9 @@ void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
        .established = meter_.predict_delay(established_.size()),
        .ordinary = meter_.predict_delay(established_.size() + ordinary_.size()),
        .new_calls = meter_.predict_delay(new_call_count_),
-       .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size())});
+       .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size()),
+       .link = link_delay_},
+      1.0 * meter_.predict_delay(std::lround(recent_served_count_)) / kUtilizationTimeConstant);
 }
 
 }  // namespace sigedge::gateway

@@ -42,6 +42,9 @@ class RequestQueue {
   // Serves what the batch has time for. `has_unread_input` refers to the worker's sockets.
   void finish_batch(MonotonicTime now, bool has_unread_input);
 
+  // As in QueueDelays. It applies from the next finish_batch().
+  void set_link_delay(Duration delay) { link_delay_ = delay; }
+
   [[nodiscard]] bool is_empty() const {
     return established_.empty() && ordinary_.empty() && excess_.empty();
   }
@@ -90,6 +93,8 @@ class RequestQueue {
   FairPool bytes_{{.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   absl::flat_hash_map<std::uint64_t, CoreRequest*> core_requests_by_key_;
 
+  Duration link_delay_{};
+  double recent_served_count_ = 0;            // It decays with kUtilizationTimeConstant.
   MonotonicTime finished_at_;                 // Of the previous batch.
   bool was_busy_ = false;                     // The previous batch left requests.
   MonotonicTime unread_since_ = kNoDeadline;  // Since when every batch has left input.

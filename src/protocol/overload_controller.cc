@@ -22,10 +22,20 @@ constexpr double kMaxFractionFactor = 1.3;
 constexpr double kMaxFractionOffset = 0.01;
 constexpr std::chrono::duration<double> kMeanTimeConstant = 50ms;
 
-// An allowance falls by 1 s per second at this delay or more, and proportionally below it.
+// A new level passes the link's queue itself, so that loop is slower. Below the target, trunks
+// shed their second copies.
+constexpr int kLinkDelayDivisor = 6;
+constexpr Duration kLinkTarget = 250ms;
+
+// A worker at 85% of its capacity can stall for 1 s, and serve that backlog without a refusal: this
+// part of an allowance falls more slowly than the backlog, until it is exceeded.
+constexpr Duration kStallAllowance = 1200ms;
+constexpr double kStallDepletionRate = 0.125;
+// Otherwise an allowance falls by 1 s per second at this delay or more, and proportionally below
+// it.
 constexpr Duration kFullDepletionDelay = 200ms;
-// It grows by 1 s in this many seconds, from kOverloadHoldTime after the latest refusals.
-constexpr int kRefillDivisor = 4;
+// Without a delay, it grows at this rate from kOverloadHoldTime after the latest refusals.
+constexpr double kRefillRate = 0.5;
 constexpr Duration kOverloadHoldTime = 1s;
 // Most of the work of a call follows its INVITE, and cannot be refused.
 constexpr int kCallAllowanceDivisor = 4;
@@ -58,28 +68,42 @@ Duration ServiceTimeMeter::predict_delay(std::size_t request_count) const {
 }
 
 Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now, Duration elapsed,
-                                                              Duration delay) {
-  allowance_ -=
-      elapsed * std::min(delay, kFullDepletionDelay).count() / kFullDepletionDelay.count();
-  if (now >= refill_at_) allowance_ += elapsed / kRefillDivisor;
-  allowance_ = std::clamp<Duration>(allowance_, 0s, kMaxBurstAllowance);
+                                                              Duration delay,
+                                                              Duration max_allowance) {
+  const bool is_exceeded = now < refill_at_;
+  const double pressure = std::min(1.0 * delay / kFullDepletionDelay, 1.0);
+  const double depletion_rate =
+      is_exceeded || allowance_ > kStallAllowance ? 1 : kStallDepletionRate;
+  const double rate = (is_exceeded ? 0 : kRefillRate * (1 - pressure)) - depletion_rate * pressure;
+  allowance_ = std::clamp<Duration>(allowance_ + std::chrono::round<Duration>(elapsed * rate), 0s,
+                                    max_allowance);
   if (delay - allowance_ > kNewCallTarget) refill_at_ = now + kOverloadHoldTime;
   return delay - allowance_;
 }
 
-void OverloadController::update_level(MonotonicTime now, const QueueDelays& delays) {
+void OverloadController::update_level(MonotonicTime now, const QueueDelays& delays,
+                                      double utilization) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now), kMaxUpdateInterval);
+  const Duration max_allowance = std::max(
+      kStallAllowance, std::chrono::round<Duration>(kMaxBurstAllowance * (1 - utilization)));
   const Duration delay = delays.input + delays.ordinary;
-  const Duration standing_delay = ordinary_allowance_.update_allowance(now, elapsed, delay);
+  const Duration standing_delay =
+      ordinary_allowance_.update_allowance(now, elapsed, delay, max_allowance);
   const Duration standing_excess_delay =
-      excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess);
+      excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess, max_allowance);
+  const Duration link_delay = std::max(delays.link - kLinkTarget, 0us);
+  const Duration standing_link_delay =
+      link_allowance_.update_allowance(now, elapsed, link_delay, kStallAllowance) /
+      kLinkDelayDivisor;
   // No class is refused for the delay that a later one causes.
   const std::array fractions = {
       compute_fraction(delays.established, kEstablishedTarget),
-      compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
-      compute_fraction(delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
+      std::min(compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
+               compute_fraction(standing_link_delay, kNewCallTarget)),
+      compute_fraction(std::max(delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
+                                standing_link_delay),
                        kNewCallTarget),
-      compute_fraction(standing_excess_delay, kExcessTarget)};
+      compute_fraction(std::max(standing_excess_delay, standing_link_delay), kExcessTarget)};
   const double weight = elapsed / (elapsed + kMeanTimeConstant);
   for (std::size_t index = 0; index < fractions.size(); ++index) {
     double& mean = mean_fractions_[index];
@@ -89,8 +113,10 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
         std::min(fractions[index], get_max_fraction(static_cast<WorkClass>(index)));
     level_.fractions[index] = static_cast<std::uint16_t>(fraction * AdmissionLevel::kAll);
   }
-  level_.queue_delay = delay < kMinReportedDelay ? 0s : std::min(delay, 2 * kMaxBurstAllowance);
-  if (delay >= kMinOverloadDelay || standing_delay > kNewCallTarget) {
+  const Duration total_delay = delay + link_delay;
+  level_.queue_delay =
+      total_delay < kMinReportedDelay ? 0s : std::min(total_delay, 2 * kMaxBurstAllowance);
+  if (total_delay >= kMinOverloadDelay || standing_delay > kNewCallTarget) {
     overloaded_until_ = now + kOverloadHoldTime;
   }
 }

@@ -11,6 +11,7 @@ struct QueueDelays {
   Duration ordinary{};     // In its queue, for a new request or call.
   Duration new_calls{};    // The part of `ordinary` that new calls cause.
   Duration excess{};       // In its queue, for WorkClass::kExcess.
+  Duration link{};         // In the queues of its link, on the way to every peer.
 };
 
 // Measures the time that a busy worker needs for a queued request.
@@ -35,7 +36,9 @@ class OverloadController {
   // A burst of 3 s of work loses nothing, and its delay stays within the bound of P2.
   static constexpr Duration kMaxBurstAllowance = 3600ms;
 
-  void update_level(MonotonicTime now, const QueueDelays& delays);
+  // `utilization` is the part of the worker's capacity that the last seconds' work has needed. Only
+  // the rest can serve a burst's backlog, so it limits the allowance.
+  void update_level(MonotonicTime now, const QueueDelays& delays, double utilization = 0);
 
   [[nodiscard]] const AdmissionLevel& get_level() const { return level_; }
   // Returns what the fraction of `work_class` cannot exceed at present. It may be above 1.
@@ -49,7 +52,8 @@ class OverloadController {
   class BurstAllowance {
    public:
     // Returns the part of `delay` that exceeds the allowance. It may be negative.
-    Duration update_allowance(MonotonicTime now, Duration elapsed, Duration delay);
+    Duration update_allowance(MonotonicTime now, Duration elapsed, Duration delay,
+                              Duration max_allowance);
     [[nodiscard]] Duration get_allowance() const { return allowance_; }
 
    private:
@@ -59,6 +63,7 @@ class OverloadController {
 
   BurstAllowance ordinary_allowance_;
   BurstAllowance excess_allowance_;  // A heavy user cannot use up the other one.
+  BurstAllowance link_allowance_;
   AdmissionLevel level_;
   std::array<double, 4> mean_fractions_{1, 1, 1, 1};
   MonotonicTime updated_at_;

@@ -99,9 +99,15 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
                                  {sip::FrameType::kMessage, requests_[core_socket_.front()].text});
       core_socket_.pop_front();
     }
+    // The worker learns a message's delay on the link when that message has left it.
+    for (; !link_queue_.empty() && link_queue_.front().first <= now_; link_queue_.pop_front()) {
+      queue_.set_link_delay(link_queue_.front().second);
+    }
+    if (link_queue_.empty()) queue_.set_link_delay(0s);
     queue_.finish_batch(MonotonicTime(now_), !trunk_socket_.empty() || !core_socket_.empty());
     now_ = std::max(now_, earliest_end);
-    levels_.emplace_back(now_ + kLevelDelay, queue_.get_controller().get_level());
+    levels_.emplace_back(std::max(now_, link_idle_at_) + kLevelDelay,
+                         queue_.get_controller().get_level());
     for (; levels_.front().first <= now_; levels_.pop_front()) {
       proxy_.set_level(now_, levels_.front().second);
     }
@@ -115,7 +121,9 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
     now_ += kServiceTime;
     ++outcome_.goodputs[request.kind];
     Duration& max_delay = outcome_.max_delays[request.kind];
-    max_delay = std::max(max_delay, now_ - request.sent_at);
+    link_idle_at_ = std::max(link_idle_at_, now_) + link_time_;
+    link_queue_.emplace_back(link_idle_at_, link_idle_at_ - now_);
+    max_delay = std::max(max_delay, link_idle_at_ - request.sent_at);
   }
   void record_refusal(const Request& request) {
     ++outcome_.refused_counts[request.kind];
@@ -151,6 +159,9 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
   std::array<std::uint32_t, kKindCount> admitted_percents_{100, 100, 100, 100, 100};
   std::array<MonotonicTime, kKindCount> admitted_times_;
   Outcome outcome_;
+  Duration link_time_{};  // Of one message.
+  MonotonicTime link_idle_at_;
+  std::deque<std::pair<MonotonicTime, Duration>> link_queue_;  // Each departure, and its delay.
 };
 
 const auto kNoRefusals = testing::Each(0);
@@ -192,11 +203,42 @@ TEST_F(RequestQueueTest, BurstOfThreeSecondsOfWorkLosesNothing) {
   EXPECT_THAT(outcome.max_delays, testing::Each(testing::Lt(3s)));
 }
 
-TEST_F(RequestQueueTest, SurgeAtHighLoadLosesNothingOnceItsBacklogIsServed) {
-  offer_load({4.25, 4.25}, 2s);
-  offer_load({0.425, 0.425}, 4500ms);
+TEST_F(RequestQueueTest, SurgeAtHighLoadKeepsThroughputAndEndsWithinTwoSeconds) {
+  offer_load({0.425, 0.425}, 5s);
+  for (int second = 0; second < 2; ++second) {
+    const Outcome surge = offer_load({4.25, 4.25}, 1s);
+    EXPECT_GT(surge.goodputs[kUplink] + surge.goodputs[kDownlink], 0.5);
+    EXPECT_LT(surge.max_refusal_delay, 500ms);
+  }
+  offer_load({0.425, 0.425}, 2s);
   const Outcome outcome = offer_load({0.425, 0.425}, 10s);
   EXPECT_THAT(outcome.refused_counts, kNoRefusals);
+  EXPECT_THAT(outcome.max_delays, testing::Each(testing::Lt(5ms)));
+}
+
+TEST_F(RequestQueueTest, StallOfOneSecondAtHighLoadLosesNothing) {
+  offer_load({0.425, 0.425}, 5s);
+  now_ += 1s;
+  for (int count = 0; count < 0.425 * kCapacityPerS; ++count) {
+    send_request(kUplink);
+    send_request(kDownlink);
+  }
+  EXPECT_THAT(offer_load({0.425, 0.425}, 10s).refused_counts, kNoRefusals);
+}
+
+TEST_F(RequestQueueTest, LinkLimitsAdmissionLikeCpuTime) {
+  constexpr double kLinkCapacity = 0.1;
+  link_time_ = std::chrono::round<Duration>(1s / (kLinkCapacity * kCapacityPerS));
+  for (const double load : {1.2, 2.0, 3.0}) {
+    SCOPED_TRACE(load);
+    const Loads loads = {load * kLinkCapacity / 2, load * kLinkCapacity / 2};
+    offer_load(loads, 10s);
+    const Outcome outcome = offer_load(loads, 10s);
+    EXPECT_NEAR((outcome.goodputs[kUplink] + outcome.goodputs[kDownlink]) / kLinkCapacity, 1, 0.15);
+    EXPECT_THAT(outcome.max_delays, testing::Each(testing::Lt(2s)));
+  }
+  offer_load({kLinkCapacity / 4, kLinkCapacity / 4}, 3s);
+  EXPECT_THAT(offer_load({kLinkCapacity / 4, kLinkCapacity / 4}, 5s).refused_counts, kNoRefusals);
 }
 
 TEST_F(RequestQueueTest, ShortDeficitSoonAfterOverloadLosesNothing) {
