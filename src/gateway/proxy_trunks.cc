@@ -112,10 +112,15 @@ void ProxyTrunks::close_all_trunks(MonotonicTime now) {
 void ProxyTrunks::remove_expired(MonotonicTime now) {
   max_proxy_count_ = 0;
   std::uint16_t zone_count = 0;
+  std::optional<Duration> link_delay;
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     auto& [trunk_id, trunk] = *next++;
     const Duration silence = now - trunk.last_heard_at;
     trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap;
+    if (trunk.is_identified && !trunk.is_unresponsive) {
+      link_delay =
+          std::min(link_delay.value_or(Duration::max()), trunk.writer.get_load().get_delay());
+    }
     if (trunk.writer.has_timed_out(silence)) {
       close_trunk(now, trunk_id);
     } else {
@@ -123,6 +128,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
       zone_count = std::max(zone_count, trunk.cluster.zone_count);
     }
   }
+  link_delay_ = link_delay.value_or(0s);
   if (zone_count != 0) cluster_zone_count_ = zone_count;
   update_minority(now);
   update_ranks(now);

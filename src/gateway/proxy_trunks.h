@@ -101,6 +101,8 @@ class ProxyTrunks {
   }
   // Returns whether a proxy worker of `endpoint` with that epoch has a trunk.
   [[nodiscard]] bool has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const;
+  // The least delay of the trunks that are heard, which is that of the gateway's own link.
+  [[nodiscard]] Duration get_link_delay() const { return link_delay_; }
   // Returns whether any proxy reports more members than have a trunk.
   [[nodiscard]] bool may_lack_proxy() const { return proxies_.size() < max_proxy_count_; }
 
@@ -185,6 +187,7 @@ class ProxyTrunks {
   std::uint16_t minority_zone_count_ = 0;  // The latest of a minority.
   MonotonicTime minority_reported_until_;
   MonotonicTime joined_at_ = kNoDeadline;  // Every running proxy has connected by then.
+  Duration link_delay_{};                  // As of remove_expired().
   PeerRanking ranking_;
   DemotionReport majority_report_;
   MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().

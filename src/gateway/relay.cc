@@ -130,6 +130,8 @@ void Relay::handle_timeout(MonotonicTime now) {
       trunks->answer_delayed_heartbeats(make_status());
     }
     locator_.remove_unused_states(now);
+    given_up_messages_.remove_expired(now);
+    if (is_avoided()) avoided_at_ = now;
     if (clock_.is_set()) {
       diversions_.remove_expired(now, clock_.get_time(now));
       receiver_.forget_expired(clock_.get_time(now));

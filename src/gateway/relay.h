@@ -119,6 +119,7 @@ class Relay final : private SenderLink {
     return locator_.find_identity(endpoint);
   }
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
+  [[nodiscard]] Duration get_link_delay() const { return trunks_.get_link_delay(); }
   [[nodiscard]] bool is_minority() const { return trunks_.is_minority(); }
   // Returns whether most proxies send their phones' messages to other gateways, for its delay.
   [[nodiscard]] bool is_avoided() const { return trunks_.is_avoided(get_gateway_id()); }
@@ -179,7 +180,10 @@ class Relay final : private SenderLink {
   std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
   DiversionQuorum diversions_;
-  ClusterClock clock_;  // Set before any trunk is identified.
+  // Those whose retransmission it has returned, so that another gateway delivers them.
+  ExpiringMap<PeerMessageId, bool> given_up_messages_{timing::kSendTimeout};
+  MonotonicTime avoided_at_ = MonotonicTime::min();  // The latest time.
+  ClusterClock clock_;                               // Set before any trunk is identified.
   std::optional<MonotonicTime> stepped_back_at_;
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();

@@ -36,22 +36,41 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
   }
 }
 
-// A copy of a complete message is only acknowledged, however late it is.
+// Returns whether the fragment must not count here. A copy of a complete message is only
+// acknowledged, however late it is.
 bool Relay::try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
                                 const FragmentFrame& fragment) {
   const RelayedFrame& relayed = *find_relayed_frame(message);
-  if (!relayed.return_request) return false;
+  const PeerMessageId id{relayed.endpoint, fragment.message_id};
+  const bool is_given_up = given_up_messages_.find_value(id) != nullptr;
+  const auto is_incomplete = [&] {
+    return !receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline});
+  };
+  // A retransmission without a request has no other gateway left.
+  if (!relayed.return_request)
+    return is_given_up && relayed.is_first_transmission && is_incomplete();
+
   const ReturnRequest& request = *relayed.return_request;
   ProxyTrunks& trunks = find_trunks(trunk_id);
-  // The other copy cannot come, and a slow gateway is faster than the phone's timeout.
-  const bool needs_named_gateway =
-      std::holds_alternative<DivertedFrame>(message) && request.succession.is_set() &&
-      trunks.is_slow(request.named_gateway) &&
-      !trunks.has_epoch(request.succession.get_other_epoch(get_gateway_id()), relayed.endpoint) &&
-      !is_successor(relayed, fragment);
-  if ((!needs_named_gateway && !trunks.is_late(now_, trunk_id, request, get_gateway_id())) ||
-      receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
-    return false;
+  const bool is_diverted = std::holds_alternative<DivertedFrame>(message);
+  const bool is_late = trunks.is_late(now_, trunk_id, request, get_gateway_id());
+  bool needs_named_gateway = false;
+  if (!relayed.is_first_transmission && request.diversion_quorum != 0) {
+    // While this gateway was avoided, another may have delivered the first copies.
+    const bool was_avoided =
+        is_diverted || is_avoided() || now_ < avoided_at_ + timing::kSendTimeout;
+    if (!(is_given_up || was_avoided || is_late) || !is_incomplete()) return false;
+    given_up_messages_.set_value(id, true);
+  } else if (is_given_up) {
+    return is_incomplete();
+  } else {
+    // The other copy cannot come, and a slow gateway is faster than the phone's timeout.
+    needs_named_gateway =
+        is_diverted && request.succession.is_set() && trunks.is_slow(request.named_gateway) &&
+        !trunks.has_epoch(request.succession.get_other_epoch(get_gateway_id()), relayed.endpoint) &&
+        !is_successor(relayed, fragment);
+    if (!(needs_named_gateway || (is_late && request.diversion_quorum != 0)) || !is_incomplete())
+      return false;
   }
   RelayedFrame returned = relayed;
   if (needs_named_gateway) returned.return_request->diversion_quorum = 0;

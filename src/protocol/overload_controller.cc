@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/timing.h"
+
 namespace sigedge {
 namespace {
 
@@ -25,7 +27,7 @@ constexpr std::chrono::duration<double> kMeanTimeConstant = 50ms;
 // A new level passes the link's queue itself, so that loop is slower. Below the target, trunks
 // shed their second copies.
 constexpr int kLinkDelayDivisor = 6;
-constexpr Duration kLinkTarget = 250ms;
+constexpr Duration kLinkTarget = timing::kMaxTrunkDelay;
 
 // A worker at 85% of its capacity can stall for 1 s, and serve that backlog without a refusal: this
 // part of an allowance falls more slowly than the backlog, until it is exceeded.

@@ -20,6 +20,13 @@ void GatewayMonitor::add_trunk(TrunkId trunk_id, GatewayId gateway_id) {
   gateways_[gateway_id].trunks.push_back({.id = trunk_id});
 }
 
+GatewayId GatewayMonitor::find_gateway(TrunkId trunk_id) const {
+  for (const auto& [id, gateway] : gateways_) {
+    if (std::ranges::count(gateway.trunks, trunk_id, &Trunk::id) != 0) return id;
+  }
+  return {};
+}
+
 std::optional<GatewayId> GatewayMonitor::remove_trunk(TrunkId trunk_id) {
   for (auto& [id, gateway] : gateways_) {
     std::erase_if(gateway.trunks, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
@@ -32,6 +39,7 @@ void GatewayMonitor::handle_reply(MonotonicTime now, TrunkId trunk_id, const Pin
   const auto [gateway, trunk] = find_trunk(trunk_id);
   if (trunk == nullptr) return;
   trunk->has_answered = true;
+  trunk->answered_at = now;
   trunk->unanswered_since = reply.sent_at >= trunk->last_ping_at
                                 ? kNoDeadline
                                 : std::min(reply.sent_at + reply.interval, trunk->last_ping_at);
@@ -68,12 +76,13 @@ void GatewayMonitor::handle_tick(MonotonicTime now, const SendMessage& send_mess
 GatewayMonitor::State GatewayMonitor::get_state(GatewayId gateway_id) const {
   const auto gateway = gateways_.find(gateway_id);
   if (gateway == gateways_.end()) return {};
-  MonotonicTime unanswered_since = kNoDeadline;
+  MonotonicTime silent_since = kNoDeadline;
   for (const Trunk& trunk : gateway->second.trunks) {
-    if (trunk.has_answered) unanswered_since = std::min(unanswered_since, trunk.unanswered_since);
+    if (!trunk.has_answered) continue;
+    silent_since = std::min(silent_since, std::max(trunk.unanswered_since, trunk.answered_at));
   }
-  return {std::max(unanswered_since, resumed_at_), gateway->second.avoided_since,
-          gateway->second.is_silent_for_most};
+  return {std::max(silent_since, resumed_at_), gateway->second.avoided_at,
+          gateway->second.is_avoided, gateway->second.is_silent_for_most};
 }
 
 std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find_trunk(
@@ -87,11 +96,16 @@ std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find
 
 PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
                                                 const Gateway& gateway) const {
-  const Duration silence = now - std::min(get_state(id).unanswered_since, now);
+  Duration delay = gateway.round_trip_time;
+  for (const Trunk& trunk : gateway.trunks) {
+    const MonotonicTime unanswered_since = std::max(trunk.unanswered_since, resumed_at_);
+    if (trunk.has_answered && unanswered_since < now)
+      delay = std::max(delay, now - unanswered_since);
+  }
   const Duration queue_delay =
       std::ranges::max(gateway.trunks, {}, &Trunk::queue_delay).queue_delay;
-  return {to_peer_id(id), std::max(gateway.round_trip_time, silence) + queue_delay,
-          silence > timing::kPingInterval};
+  return {to_peer_id(id), delay + queue_delay,
+          get_state(id).silent_since < now - timing::kPingInterval};
 }
 
 void GatewayMonitor::send_ping(MonotonicTime now, Gateway& gateway,
@@ -111,8 +125,8 @@ void GatewayMonitor::report_demotions(MonotonicTime now, const SendMessage& send
   for (const std::uint64_t peer_id : ranking_.list_demoted_peers()) {
     if (report.demotions.size() == DemotionReport::kMaxGatewayCount) break;
     const auto id = static_cast<GatewayId>(peer_id);
-    report.demotions.push_back({id, !gateways_.contains(id) || get_state(id).unanswered_since <=
-                                                                   now - kMinReportedSilence});
+    report.demotions.push_back(
+        {id, !gateways_.contains(id) || get_state(id).silent_since <= now - kMinReportedSilence});
   }
   for (auto& [id, gateway] : gateways_) {
     for (Trunk& trunk : gateway.trunks) {
@@ -127,7 +141,7 @@ void GatewayMonitor::report_demotions(MonotonicTime now, const SendMessage& send
 void GatewayMonitor::merge_majority_reports(MonotonicTime now) {
   std::map<GatewayId, bool> silences;  // Of the demoted gateways.
   for (const auto& [id, gateway] : gateways_) {
-    if (get_state(id).unanswered_since <= now - kMinReportedSilence) continue;
+    if (get_state(id).silent_since <= now - kMinReportedSilence) continue;
     for (const Trunk& trunk : gateway.trunks) {
       for (const auto& [demoted_id, is_silent] : trunk.majority_demotions)
         silences[demoted_id] |= is_silent;
@@ -136,7 +150,8 @@ void GatewayMonitor::merge_majority_reports(MonotonicTime now) {
   for (auto& [id, gateway] : gateways_) {
     const auto entry = silences.find(id);
     const bool is_demoted = entry != silences.end();
-    gateway.avoided_since = is_demoted ? std::min(gateway.avoided_since, now) : kNoDeadline;
+    gateway.is_avoided = is_demoted;
+    if (is_demoted) gateway.avoided_at = now;
     gateway.is_silent_for_most = is_demoted && entry->second;
   }
 }

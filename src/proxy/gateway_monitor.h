@@ -18,13 +18,17 @@ class GatewayMonitor {
  public:
   using SendMessage = std::function<bool(TrunkId, const TrunkMessage&)>;
   struct State {
-    MonotonicTime unanswered_since = kNoDeadline;  // When the oldest unanswered ping was sent.
-    MonotonicTime avoided_since = kNoDeadline;     // Since most proxies have demoted it.
+    // Since when a ping has been unanswered, and no answer has come. A queue alone is no silence.
+    MonotonicTime silent_since = kNoDeadline;
+    MonotonicTime avoided_at = MonotonicTime::min();  // When most proxies last demoted it.
+    bool is_avoided = false;
     bool is_silent_for_most = false;
   };
 
   // Has no effect on a known trunk.
   void add_trunk(TrunkId trunk_id, GatewayId gateway_id);
+  // Returns 0 for an unknown trunk.
+  [[nodiscard]] GatewayId find_gateway(TrunkId trunk_id) const;
   // Returns its gateway, if that has no other trunk.
   std::optional<GatewayId> remove_trunk(TrunkId trunk_id);
   void handle_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply);
@@ -35,7 +39,7 @@ class GatewayMonitor {
   void handle_tick(MonotonicTime now, const SendMessage& send_message);
 
   [[nodiscard]] bool is_avoided(GatewayId gateway_id) const {
-    return get_state(gateway_id).avoided_since != kNoDeadline;
+    return get_state(gateway_id).is_avoided;
   }
   [[nodiscard]] State get_state(GatewayId gateway_id) const;
 
@@ -46,6 +50,7 @@ class GatewayMonitor {
     bool has_answered = false;
     MonotonicTime last_ping_at;
     MonotonicTime unanswered_since = kNoDeadline;
+    MonotonicTime answered_at;
     Duration round_trip_time{};
     Duration queue_delay{};
     std::vector<Demotion> reported_demotions;
@@ -56,7 +61,8 @@ class GatewayMonitor {
     std::size_t ping_count = 0;
     MonotonicTime next_ping_at;
     Duration round_trip_time{};  // The latest of any trunk.
-    MonotonicTime avoided_since = kNoDeadline;
+    MonotonicTime avoided_at = MonotonicTime::min();
+    bool is_avoided = false;
     bool is_silent_for_most = false;
   };
 

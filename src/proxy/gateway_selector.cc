@@ -17,6 +17,13 @@ const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, Gateway
   return choice == choices.end() ? nullptr : &*choice;
 }
 
+const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices) {
+  const auto choice = std::ranges::min_element(choices, {}, [](const GatewayChoice& entry) {
+    return std::pair(entry.is_minority, entry.is_avoided);
+  });
+  return choice == choices.end() ? nullptr : &*choice;
+}
+
 // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
 GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(
     const EndpointId& endpoint) const {
@@ -54,7 +61,7 @@ void GatewaySelector::update_avoidance(const GatewayMonitor& monitor) {
 GatewayChoices GatewaySelector::list_choices(const EndpointId& endpoint,
                                              ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
-  sort_for_offer(endpoint, candidates);
+  sort_candidates(endpoint, candidates, /*ranks_avoided_last=*/false);
   GatewayChoices choices;
   for (const Candidate& candidate : candidates) choices.push_back(candidate.make_choice());
   return choices;
@@ -63,7 +70,7 @@ GatewayChoices GatewaySelector::list_choices(const EndpointId& endpoint,
 GatewayOfferFrame GatewaySelector::make_offer(const EndpointId& endpoint,
                                               ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
-  sort_for_offer(endpoint, candidates);
+  sort_candidates(endpoint, candidates, /*ranks_avoided_last=*/true);
   GatewayOfferFrame offer{.is_minority = candidates.empty() || candidates.front().is_minority ||
                                          deadline > candidates.front().trunk->second.max_deadline};
   const std::size_t count = std::min(candidates.size(), offer.gateway_ids.size());
@@ -150,7 +157,8 @@ GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& e
 // Among equals, gateways outside the zones of the phone's two routes come first. The loss of a
 // zone then takes either a route or the named gateway, and never both
 // (journal/0311-zone-partitions.md).
-void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& candidates) const {
+void GatewaySelector::sort_candidates(const EndpointId& endpoint, Candidates& candidates,
+                                      bool ranks_avoided_last) const {
   if (has_several_zones_) {
     const auto [first_zone, second_zone] = placement_.find_route_zones(endpoint);
     for (Candidate& candidate : candidates) {
@@ -158,9 +166,9 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
       candidate.is_in_route_zone = zone == first_zone || zone == second_zone;
     }
   }
-  std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
-    return std::tie(left.is_minority, left.is_avoided, left.is_in_route_zone, right.weight) <
-           std::tie(right.is_minority, right.is_avoided, right.is_in_route_zone, left.weight);
+  std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
+    return std::tuple(candidate.is_minority, ranks_avoided_last && candidate.is_avoided,
+                      candidate.is_in_route_zone, ~candidate.weight);
   });
 }
 

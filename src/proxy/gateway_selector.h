@@ -27,6 +27,9 @@ using GatewayChoices = absl::InlinedVector<GatewayChoice, 16>;
 // Returns null if `choices` lacks the gateway.
 const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id);
 
+// Returns null if `choices` is empty.
+const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices);
+
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
 // gateways agree, so that one gateway sees all copies of a message and can suppress duplicates.
 class GatewaySelector {
@@ -40,7 +43,8 @@ class GatewaySelector {
   void remove_trunk(TrunkId trunk_id);
   void update_avoidance(const GatewayMonitor& monitor);
 
-  // Returns the gateways whose ranges suit `deadline` best, in the order of the offer.
+  // Returns the gateways whose ranges suit `deadline` best. Their order is that of the offer if
+  // none is avoided.
   [[nodiscard]] GatewayChoices list_choices(const EndpointId& endpoint, ClusterTime deadline) const;
   // The offer is a minority's unless its first gateway hears most zones and accepts `deadline`.
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint,
@@ -82,7 +86,8 @@ class GatewaySelector {
 
   // Returns the gateways whose ranges suit `deadline` best.
   [[nodiscard]] Candidates list_candidates(const EndpointId& endpoint, ClusterTime deadline) const;
-  void sort_for_offer(const EndpointId& endpoint, Candidates& candidates) const;
+  void sort_candidates(const EndpointId& endpoint, Candidates& candidates,
+                       bool ranks_avoided_last) const;
   void index_gateways();
 
   Placement placement_;

@@ -45,7 +45,7 @@ std::optional<TrunkMessage> GatewayTrunks::receive_message(MonotonicTime now, Tr
           [&](const AdmissionLevel& level) { set_admission_level(now, trunk_id, level); },
           [&](const Ping& reply) { handle_ping_reply(now, trunk_id, reply); },
           [&](const DemotionReport& report) { handle_demotion_report(now, trunk_id, report); },
-          [&](const ReturnedFrame& returned) { handle_returned_frame(now, returned); },
+          [&](const ReturnedFrame& returned) { handle_returned_frame(now, trunk_id, returned); },
           [](const UnknownTrunkMessage& /*unknown*/) {},
           [&](const auto& /*other*/) { is_for_caller = true; }},
       *message);
@@ -125,7 +125,6 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   update_serving(now);
   monitor_.handle_tick(now, std::bind_front(&GatewayTrunks::send_message, this));
   selector_.update_avoidance(monitor_);
-  policy_.remove_expired(now);
   release_held_fragments(now);
 }
 
@@ -148,107 +147,95 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
                                             const GatewayNameFrame* stated_name) {
   const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   relayed.is_first_transmission = !name.is_retransmission;
-  GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
+  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
   if (std::ranges::count(choices, name.gateway_id, &GatewayChoice::gateway_id) !=
       std::ssize(choices)) {
     relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority,
                               name.succession};
   }
-  FragmentRelay result{.needs_offer =
-                           stated_name != nullptr && fragment.index + 1 == fragment.count &&
-                           (choices.empty() || choices.front().gateway_id != name.gateway_id)};
-  const DiversionPolicy::Fragment description = describe_fragment(now, relayed, fragment, name);
-  if (relayed.return_request && held_fragments_.size() < kMaxHeldFragmentCount &&
-      policy_.should_wait(now, now, description)) {
+  FragmentRelay result{
+      .needs_offer = stated_name != nullptr && fragment.index + 1 == fragment.count &&
+                     (choices.empty() || find_first_offer(choices)->gateway_id != name.gateway_id)};
+  const FragmentRoute route = select_route(now, name, GatewayId{}, choices);
+  if (name.is_retransmission && name.diversion_quorum != 0 && route.is_returnable &&
+      held_fragments_.size() < kMaxHeldFragmentCount &&
+      should_hold_retransmission(now, now, monitor_.get_state(route.gateway->gateway_id))) {
     TrunkMessageBuffer buffer;
-    held_fragments_.push_back(
-        {flow_id, now, description, copy_bytes(encode_trunk_message(relayed, buffer))});
+    held_fragments_.push_back({flow_id, now, route.gateway->gateway_id,
+                               copy_bytes(encode_trunk_message(relayed, buffer))});
     return result;
   }
-  if (Trunk* trunk = send_fragment(now, flow_id, relayed, fragment, name, std::move(choices))) {
+  if (Trunk* trunk = send_fragment(now, flow_id, relayed, fragment, name, route)) {
     result.has_backlog = trunk->admission.get_queue_delay(now) > 0s || trunk->writer.has_backlog();
   }
   return result;
 }
 
 // No gateway has this copy, so I13 holds as for one that has just arrived from the phone.
-void GatewayTrunks::handle_returned_frame(MonotonicTime now, const ReturnedFrame& returned) {
-  RelayedFrame relayed = returned.relayed;
-  if (const auto request = std::exchange(relayed.return_request, {}))
-    relay_again(now, FlowId{}, relayed, *request);
+void GatewayTrunks::handle_returned_frame(MonotonicTime now, TrunkId trunk_id,
+                                          const ReturnedFrame& returned) {
+  if (!returned.relayed.return_request) return;
+  relay_again(now, FlowId{}, returned.relayed, monitor_.find_gateway(trunk_id));
 }
 
 void GatewayTrunks::release_held_fragments(MonotonicTime now) {
   std::erase_if(held_fragments_, [&](const HeldFragment& held) {
-    if (policy_.should_wait(now, held.arrived_at, held.description)) return false;
-    auto relayed = std::get<RelayedFrame>(decode_trunk_message(held.encoding).value());
-    relayed.return_request->sent_at = now;
-    relay_again(now, held.flow_id, relayed, *relayed.return_request);
+    if (should_hold_retransmission(now, held.arrived_at, monitor_.get_state(held.gateway_id)))
+      return false;
+    relay_again(now, held.flow_id,
+                std::get<RelayedFrame>(decode_trunk_message(held.encoding).value()), GatewayId{});
     return true;
   });
 }
 
-void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id,
-                                const RelayedFrame& relayed, const ReturnRequest& request) {
+void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                                GatewayId returned_by) {
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
   const auto* fragment = find_frame<FragmentFrame>(frames);
   if (!reader.is_valid() || fragment == nullptr) return;
+  ReturnRequest& request = *relayed.return_request;
+  request.sent_at = now;
   const GatewayNameFrame name{request.named_gateway, request.diversion_quorum,
                               !relayed.is_first_transmission, request.priority, request.succession};
+  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment->deadline);
   send_fragment(now, flow_id, relayed, *fragment, name,
-                selector_.list_choices(relayed.endpoint, fragment->deadline));
+                select_route(now, name, returned_by, choices));
 }
 
-DiversionPolicy::Fragment GatewayTrunks::describe_fragment(MonotonicTime now,
-                                                           const RelayedFrame& relayed,
-                                                           const FragmentFrame& fragment,
-                                                           const GatewayNameFrame& name) const {
-  const Duration age =
-      std::clamp(compute_new_deadline() - fragment.deadline, 0us, timing::kSendTimeout);
-  return {relayed.endpoint, fragment.message_id, fragment.index + 1 == fragment.count, now - age,
-          name};
+FragmentRoute GatewayTrunks::select_route(MonotonicTime now, const GatewayNameFrame& name,
+                                          GatewayId returned_by,
+                                          std::span<const GatewayChoice> choices) const {
+  if (name.is_retransmission && name.diversion_quorum != 0) {
+    return select_retransmission_route(now, monitor_, name.gateway_id, returned_by, choices);
+  }
+  FragmentRoute route = select_first_route(name, choices);
+  route.is_returnable = returned_by == GatewayId{};
+  return route;
 }
 
 GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
-                                                   const RelayedFrame& relayed,
+                                                   RelayedFrame relayed,
                                                    const FragmentFrame& fragment,
                                                    const GatewayNameFrame& name,
-                                                   GatewayChoices choices) {
-  const DiversionPolicy::Fragment description = describe_fragment(now, relayed, fragment, name);
-  FragmentRoute route = policy_.select_route(now, description, choices);
+                                                   const FragmentRoute& route) {
   if (!is_serving_ || route.gateway == nullptr) {
     on_fragment_outcome_({flow_id, DropReason::kNoGateway});
     return nullptr;
   }
-  const auto has_backlog = [&](const GatewayChoice& choice) {
-    return find_trunk(choice.trunk_id)->admission.get_queue_delay(now) > 0s;
-  };
-  const auto is_admitted = [&] {
-    return route.gateway != nullptr &&
-           find_trunk(route.gateway->trunk_id)
-               ->admission.try_admit_fragment(now, relayed.identity, fragment, name,
-                                              compute_new_deadline() - fragment.deadline);
-  };
+  if (!route.is_returnable) relayed.return_request.reset();
+  const ClusterTime new_deadline = compute_new_deadline();
+  const bool is_diverted =
+      route.is_diverted || (name.succession.is_set() &&
+                            fences_.is_fenced(name.gateway_id, fragment.deadline, new_deadline));
+
   Trunk* trunk = find_trunk(route.gateway->trunk_id);
-  bool may_send = is_admitted();
-  // Without a backlog, only a heavy user's excess is refused.
-  if (!may_send && has_backlog(*route.gateway)) {
-    choices.erase(std::remove_if(choices.begin(), choices.end(), has_backlog), choices.end());
-    route = policy_.select_overflow_route(description, choices);
-    may_send = is_admitted();
-    if (may_send) trunk = find_trunk(route.gateway->trunk_id);
-  }
-
-  route.needs_other_copy |=
-      name.succession.is_set() &&
-      fences_.is_fenced(name.gateway_id, fragment.deadline, compute_new_deadline());
-
   FragmentOutcome outcome{flow_id};
-  if (!may_send) {
+  if (!trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
+                                           new_deadline - fragment.deadline)) {
     outcome.drop_reason = DropReason::kGatewayOverload;
   } else if (!trunk->writer.send_message(
-                 route.needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
+                 is_diverted ? TrunkMessage(DivertedFrame{relayed}) : relayed,
                  hash_identity(relayed.identity))) {
     outcome.drop_reason = DropReason::kOverload;
   }

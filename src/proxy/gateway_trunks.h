@@ -65,7 +65,7 @@ class GatewayTrunks {
   FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                const FragmentFrame& fragment, const GatewayNameFrame* name);
   // Relays the fragment once more, to the gateway that is now selected for it.
-  void handle_returned_frame(MonotonicTime now, const ReturnedFrame& returned);
+  void handle_returned_frame(MonotonicTime now, TrunkId trunk_id, const ReturnedFrame& returned);
   // Passes on a fragment for a core node that its gateway cannot reach.
   void forward_frame(const DetouredFrame& detoured);
 
@@ -106,29 +106,29 @@ class GatewayTrunks {
     std::vector<Detour> reported_detours;
   };
 
-  // A retransmission for which DiversionPolicy::should_wait() is true.
+  // A retransmission for which should_hold_retransmission() is true.
   struct HeldFragment {
     FlowId flow_id;
     MonotonicTime arrived_at;
-    DiversionPolicy::Fragment description;
+    GatewayId gateway_id{};
     Bytes encoding;  // Of a RelayedFrame with a ReturnRequest.
   };
 
   Trunk* find_trunk(TrunkId trunk_id);
   // Returns the deadline of a message that is submitted now.
   [[nodiscard]] ClusterTime compute_new_deadline() const;
-  [[nodiscard]] DiversionPolicy::Fragment describe_fragment(MonotonicTime now,
-                                                            const RelayedFrame& relayed,
-                                                            const FragmentFrame& fragment,
-                                                            const GatewayNameFrame& name) const;
-  // Relays a fragment that has been returned or held.
-  void relay_again(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
-                   const ReturnRequest& request);
+  // `returned_by` is 0 unless a gateway has returned the fragment.
+  [[nodiscard]] FragmentRoute select_route(MonotonicTime now, const GatewayNameFrame& name,
+                                           GatewayId returned_by,
+                                           std::span<const GatewayChoice> choices) const;
+  // Relays a fragment that has been returned or held. Requires relayed.return_request.
+  void relay_again(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                   GatewayId returned_by);
   void release_held_fragments(MonotonicTime now);
   // `flow_id` is that of the FragmentOutcome. Returns the selected trunk, or null.
-  Trunk* send_fragment(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
+  Trunk* send_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                        const FragmentFrame& fragment, const GatewayNameFrame& name,
-                       GatewayChoices choices);
+                       const FragmentRoute& route);
   void set_own_status(const ProxyStatus& own_status);
   void update_serving(MonotonicTime now);
   void report_detours();
@@ -138,7 +138,6 @@ class GatewayTrunks {
   std::vector<Trunk> trunks_;
   GatewayMonitor monitor_;
   GatewaySelector selector_;
-  DiversionPolicy policy_{monitor_};
   GatewayFences fences_;
   std::vector<HeldFragment> held_fragments_;
   std::shared_ptr<const RoutePlanner> planner_;

@@ -79,6 +79,7 @@ def expect_miss(reason, is_strict=False):
         "congestion/network-outage-six-proxies",
         "congestion/small/gateway-overload",
         "gateways/gateway-then-zone",
+        "gateways/avoided-gateways",
         "cores/mass-registration",
         "cores/slow-core",
         "overload/pbx-steps",

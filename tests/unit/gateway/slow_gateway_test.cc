@@ -24,8 +24,8 @@ class SlowGatewayTest : public TrunkClusterTest {
     }
   }
 
-  // No acknowledgement arrives, so each phone retransmits on both routes in turn. Their timeouts
-  // are those of round-trip times from 20 to 300 ms.
+  // No acknowledgement arrives, so each phone retransmits on its third route, and then on its
+  // first. Their timeouts are those of round-trip times from 20 to 300 ms.
   Summary send_messages(Duration duration) {
     const MonotonicTime start = now_;
     const GatewayId gateway_id = make_gateway_id(1);
@@ -41,8 +41,8 @@ class SlowGatewayTest : public TrunkClusterTest {
       for (const Duration timeout : {110ms, 250ms, 530ms}) {
         const Message message = messages.emplace_back(make_message(), now_).first;
         for (const std::size_t index : {0, 1}) send_copy(message, index, {gateway_id, 2});
-        retransmissions.emplace(now_ + timeout, std::pair(message, 0));
-        retransmissions.emplace(now_ + timeout + 700ms, std::pair(message, 1));
+        retransmissions.emplace(now_ + timeout, std::pair(message, 2));
+        retransmissions.emplace(now_ + timeout + 700ms, std::pair(message, 0));
       }
     });
     Summary summary;
@@ -105,6 +105,48 @@ TEST_P(SlowGatewayTest, DeliversNoDuplicateWhileOnlyOneProxyFindsTheGatewaySlow)
   EXPECT_EQ(summary.max_delay, 0s);
   EXPECT_FALSE(gateways_[0].relay.is_avoided());
   EXPECT_TRUE(is_offered_first(0));
+}
+
+// Two gateways are avoided in turn. One proxy gets its phones' datagrams and its gateways' reports
+// late.
+TEST_P(SlowGatewayTest, DeliversEachMessageOnceWhileAvoidancesStartAndEnd) {
+  struct Copy {
+    Message message;
+    std::size_t route_index;
+    GatewayNameFrame name;
+  };
+  std::multimap<MonotonicTime, Copy> copies;
+  const auto schedule_copy = [&](Duration delay, const Copy& copy) {
+    const bool is_late = &get_route_proxy(copy.message, copy.route_index) == &proxies_[0];
+    copies.emplace(now_ + delay + (is_late ? 900ms : 0ms), copy);
+  };
+  const auto send_due_copies = [&] {
+    while (!copies.empty() && copies.begin()->first <= now_) {
+      const Copy copy = copies.extract(copies.begin()).mapped();
+      send_copy(copy.message, copy.route_index, copy.name);
+    }
+  };
+  for (const std::size_t zone_index : {0, 1, 0}) {
+    pause_gateway(zone_index, 400ms);
+    advance_time(12s, [&] {
+      for (Link& link : links_) {
+        if (link.proxy_index == 0 && link.stalled_until < now_ - 100ms)
+          link.stalled_until = now_ + 600ms;
+      }
+      const Message message = make_message();
+      const GatewayId gateway_id = make_gateway_id(1 + generator_() % kZoneCount);
+      const Duration timeout = 110ms + generator_() % 420 * 1ms;
+      for (const std::size_t index : {0, 1}) schedule_copy(0s, {message, index, {gateway_id, 2}});
+      schedule_copy(timeout, {message, 2, {gateway_id, 1, /*is_retransmission=*/true}});
+      schedule_copy(timeout + 700ms, {message, 0, {gateway_id, 1, /*is_retransmission=*/true}});
+      send_due_copies();
+    });
+  }
+  advance_time(5s, send_due_copies);
+  EXPECT_EQ(deliveries_.size(), message_count_);
+  EXPECT_EQ(std::ranges::count_if(deliveries_,
+                                  [](const auto& entry) { return entry.second.size() != 1; }),
+            0);
 }
 
 TEST_P(SlowGatewayTest, AvoidsFlappingGatewayUntilItHasBeenGoodForTheHoldTime) {

@@ -207,7 +207,7 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
       } else if (const auto* report = std::get_if<DemotionReport>(&message)) {
         trunks.handle_demotion_report(now_, trunk_id, *report);
       } else if (const auto* returned = std::get_if<ReturnedFrame>(&message)) {
-        trunks.handle_returned_frame(now_, *returned);
+        trunks.handle_returned_frame(now_, trunk_id, *returned);
       }
     }
     packets_ = std::move(waiting_packets);

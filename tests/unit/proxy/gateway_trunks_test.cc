@@ -130,27 +130,6 @@ TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
   EXPECT_FALSE(fragment_trunk_id_);
 }
 
-TEST_F(ZonedGatewayTrunksTest, DivertsRefusedFirstTransmissionToGatewayWithoutBacklog) {
-  const auto set_overloaded = [&](std::size_t route_index) {
-    trunks_.set_admission_level(MonotonicTime(1h), zones_[route_index], {{}, 100ms});
-  };
-  set_overloaded(2);
-  set_overloaded(0);
-  relay_fragment(make_name(2));
-  EXPECT_EQ(fragment_trunk_id_, zones_[1]);
-  EXPECT_TRUE(is_diverted_);
-
-  GatewayNameFrame retransmission = make_name(1);
-  retransmission.is_retransmission = true;
-  relay_fragment(retransmission);
-  EXPECT_FALSE(fragment_trunk_id_);
-
-  set_overloaded(1);
-  relay_fragment(make_name(2));
-  EXPECT_FALSE(fragment_trunk_id_);
-  EXPECT_EQ(drop_reason_, DropReason::kGatewayOverload);
-}
-
 TEST_F(ZonedGatewayTrunksTest, MinorityOffersItsOwnGateway) {
   trunks_.remove_trunk(zones_[1]);
   trunks_.remove_trunk(zones_[2]);
