@@ -24,6 +24,10 @@ constexpr double kLowUtilization = 0.8;
 constexpr double kFullUtilization = 0.88;
 constexpr double kHighUtilization = 0.94;
 constexpr double kMinShare = 0.25;
+// Per keepalive interval with and without evictions. A machine whose speed varies then settles at a
+// share at which it seldom has a queue.
+constexpr double kMaxShareDecrease = 0.6;
+constexpr double kMaxShareIncrease = 0.08;
 
 // A new route's packets beyond its first keepalive, and the part of the capacity that second
 // routes get in any case.
@@ -66,8 +70,10 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
   const double steady_utilization = max_rate_ != 0 ? steady_rate_ / max_rate_ : 0;
+  const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay;
+  const bool is_evicting = is_saturated && excess_delay > 0s;
   update_share(step_s / std::max<double>(keepalive_interval_ / 1.0s, step_s), utilization,
-               steady_utilization);
+               steady_utilization, is_evicting);
   if (is_saturated) {
     // Refusing more gains nothing once little is being admitted.
     const bool is_opening = opening_rate > (1 - kTargetUtilization) * rate;
@@ -77,10 +83,7 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
     level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0) : kMaxLevel;
   }
   level_ = std::min(level_, steady_utilization < kFullUtilization ? kMaxLevel : 2);
-  const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay;
-  if (is_saturated && excess_delay > 0s) {
-    level_ = std::max(1 - 1.0 * excess_delay / kDelayPerLevel, -1.0);
-  }
+  if (is_evicting) level_ = std::max(1 - 1.0 * excess_delay / kDelayPerLevel, -1.0);
 }
 
 void CapacityController::update_estimate(double step_s, bool is_saturated) {
@@ -96,13 +99,16 @@ void CapacityController::update_estimate(double step_s, bool is_saturated) {
 
 // Phones follow a change within one round, so the load reflects an earlier share.
 void CapacityController::update_share(double interval_count, double utilization,
-                                      double steady_utilization) {
+                                      double steady_utilization, bool is_evicting) {
+  max_share_ = is_evicting ? std::max(share_ - kMaxShareDecrease * interval_count, kMinShare)
+                           : std::min(max_share_ + kMaxShareIncrease * interval_count, 1.0);
+  share_ = std::min(share_, max_share_);
   followed_share_ += (share_ - followed_share_) * std::min(2 * interval_count, 1.0);
   if (steady_utilization > kHighUtilization) {
     share_ = std::clamp(followed_share_ * kFullUtilization / steady_utilization, kMinShare, share_);
   } else if (utilization < kLowUtilization) {
     share_ =
-        std::min({share_ + interval_count / 2, 1.0,
+        std::min({share_ + interval_count / 2, max_share_,
                   std::max(share_, followed_share_ * kFullUtilization / (utilization + 0.01))});
   }
 }

@@ -44,7 +44,8 @@ class CapacityController {
 
  private:
   void update_estimate(double step_s, bool is_saturated);
-  void update_share(double interval_count, double utilization, double steady_utilization);
+  void update_share(double interval_count, double utilization, double steady_utilization,
+                    bool is_evicting);
 
   const std::uint16_t weight_;
   const Duration keepalive_interval_;
@@ -59,6 +60,7 @@ class CapacityController {
   Duration keepalive_delay_{};
 
   double share_ = 1;
+  double max_share_ = 1;
   double followed_share_ = 1;  // That which phones have learned so far, on average.
   // Second routes are admitted from 0 to 1, handshakes from 1 to 2, and third routes from 2.
   // Open third routes are given up below 1, and second ones below 0.

@@ -221,6 +221,24 @@ TEST(CapacityControllerTest, EvictsRoutesOnlyWhileKeepalivesQueue) {
   EXPECT_EQ(add_sample(0s), RouteCapacity::kAllSecondRoutes);
 }
 
+TEST(CapacityControllerTest, RecurringQueuesLowerTheShareAlthoughTheLinkIsIdleBetweenThem) {
+  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+  const auto run_for = [&](int duration_s, std::uint64_t packet_count, Duration delay) {
+    for (int second = 0; second < duration_s; ++second) {
+      controller.add_sample(1s, {.packet_count = packet_count,
+                                 .opening_packet_count = packet_count / 2,
+                                 .keepalive_delay = delay});
+    }
+  };
+  for (int count = 0; count < 6; ++count) {
+    run_for(5, 10'000, 300ms);
+    run_for(10, 5000, 0ms);
+  }
+  EXPECT_LT(controller.get_capacity().share, RouteCapacity::kFullShare * 3 / 4);
+  run_for(180, 5000, 0ms);
+  EXPECT_EQ(controller.get_capacity().share, RouteCapacity::kFullShare);
+}
+
 TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesRequiredRoutesFirst) {
   RouteAllowance allowance;
   std::array<int, 2> admitted_counts{};
