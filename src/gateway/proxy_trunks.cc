@@ -69,6 +69,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
   // deliver a late heartbeat. Every heartbeat reclaims its entry, so the live trunk wins.
   Proxy& proxy = proxies_[status.proxy_id];
+  if (proxy.trunks_by_worker.empty()) ++capacity_version_;  // Peers may have an earlier process's.
   if (status.worker_index == 0 &&
       std::exchange(proxy.capacity, status.capacity) != status.capacity) {
     ++capacity_version_;

@@ -4,6 +4,13 @@
 
 namespace sigedge {
 
+// Why a phone opens a route, in the order of admission.
+enum class RouteNeed : std::uint8_t {
+  kSecond,  // The phone has only one, or all in one zone.
+  kThird,
+  kMove,
+};
+
 // What a proxy publishes about the routes that it can take. Gateways pass it to the other proxies.
 struct RouteCapacity {
   static constexpr std::uint16_t kDefaultWeight = 100;

@@ -27,11 +27,12 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
   const auto is_open = [&](const Candidate& candidate) {
     return absl::c_linear_search(request.open_ids, candidate.proxy_id);
   };
-  Candidates kept;
+  Candidates open_zones;  // One open route of each.
+  Candidates kept;        // Likewise, if its proxy's share has the endpoint.
   for (const Candidate& candidate : ranked) {
-    if (is_open(candidate) && candidate.is_in_share && !has_zone(kept, candidate.zone_index)) {
-      kept.push_back(candidate);
-    }
+    if (!is_open(candidate)) continue;
+    if (!has_zone(open_zones, candidate.zone_index)) open_zones.push_back(candidate);
+    if (candidate.is_in_share && !has_zone(kept, candidate.zone_index)) kept.push_back(candidate);
   }
   const bool is_complete = kept.size() >= target_count;
   const std::size_t required_count = std::min<std::size_t>(target_count, 2);
@@ -41,19 +42,28 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
     const double level = 1.0 * candidate.admission / RouteCapacity::kAllSecondRoutes;
     if (is_preferred && !is_complete && has_zone(kept, candidate.zone_index)) return false;
     if (open_count + new_count == 0) return true;
-    const bool is_required = open_count + new_count < required_count;
-    const bool is_drawn = is_required
-                              ? request.draw < level
-                              : is_preferred && (new_count == 0 || open_count < required_count) &&
-                                    request.draw < level - 1 - (is_complete ? kMoveHandicap : 0);
-    return is_drawn &&
-           (!request.try_admit_route || request.try_admit_route(candidate.proxy_id, is_required));
+    RouteNeed need = is_complete ? RouteNeed::kMove : RouteNeed::kThird;
+    if (open_count + new_count < required_count ||
+        (is_preferred && new_count == 0 && open_zones.size() < required_count &&
+         !has_zone(open_zones, candidate.zone_index))) {
+      need = RouteNeed::kSecond;
+    } else if (!is_preferred || (new_count != 0 && open_count >= required_count)) {
+      return false;
+    }
+    const double handicap = need == RouteNeed::kSecond ? 0 : 1 + (is_complete ? kMoveHandicap : 0);
+    return request.draw < level - handicap &&
+           (!request.try_admit_route || request.try_admit_route(candidate.proxy_id, need));
   };
 
   Candidates selected;
   for (const bool is_preferred : {true, false}) {
     for (const Candidate& candidate : ranked) {
-      if (selected.size() >= (is_preferred ? target_count : required_count)) break;
+      if (selected.size() >= target_count) break;
+      // A proxy that has room for third routes keeps one outside its share until that is replaced.
+      const bool is_tolerated = is_open(candidate) &&
+                                candidate.admission > RouteCapacity::kAllSecondRoutes &&
+                                !has_zone(selected, candidate.zone_index);
+      if (!is_preferred && !is_tolerated && selected.size() >= required_count) continue;
       const bool is_eligible =
           is_preferred
               ? candidate.is_in_share && !has_zone(selected, candidate.zone_index)

@@ -28,7 +28,7 @@ struct RouteRequest {
   // the third, and the loss of one zone takes a copy or the gateway, never both.
   std::string_view gateway_zone;
   // Has the last word on a new route that is not the phone's only one. Null admits all.
-  std::function<bool(ProxyId proxy_id, bool is_required)> try_admit_route;
+  std::function<bool(ProxyId proxy_id, RouteNeed need)> try_admit_route;
 };
 
 struct RoutePlan {

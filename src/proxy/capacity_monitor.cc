@@ -27,9 +27,9 @@ CapacityMonitor::CapacityMonitor(const WorkerOptions& options, service::MetricsR
           "sigedge_route_admission_percent",
           "The probability of admitting a second route, plus that for a third. Under 100, open "
           "third routes are given up, and under 0, second ones.")),
-      queue_delay_ms_(registry.add_gauge("sigedge_link_queue_delay_milliseconds",
-                                         "For how long three quarters of the phones' keepalives "
-                                         "queue on their way to this proxy.")),
+      queue_delay_s_(registry.add_gauge("sigedge_link_queue_delay_seconds",
+                                        "For how long three quarters of the phones' keepalives "
+                                        "queue on their way to this proxy.")),
       capacity_(RouteCapacity{.weight = options.weight}),
       controller_(options.weight, options.keepalive.interval),
       summed_since_(net::read_monotonic_time()) {}
@@ -53,7 +53,7 @@ void CapacityMonitor::add_worker_sample(MonotonicTime now, const LoadSample& sam
   controller_.add_sample(now - std::exchange(summed_since_, now), std::exchange(sum_, {}));
   const RouteCapacity capacity = controller_.get_capacity();
   capacity_ = capacity;
-  queue_delay_ms_.set_value(controller_.get_keepalive_delay() / 1ms);
+  queue_delay_s_.set_value(controller_.get_keepalive_delay() / 1.0s);
   max_packet_rate_.set_value(std::lround(controller_.get_max_packet_rate()));
   share_percent_.set_value(100 * capacity.share / RouteCapacity::kFullShare);
   admission_percent_.set_value(100 * capacity.admission / RouteCapacity::kAllSecondRoutes);

@@ -28,7 +28,7 @@ class CapacityMonitor {
   service::Gauge& max_packet_rate_;
   service::Gauge& share_percent_;
   service::Gauge& admission_percent_;
-  service::Gauge& queue_delay_ms_;
+  service::Gauge& queue_delay_s_;
   std::atomic<RouteCapacity> capacity_;
 
   std::mutex mutex_;  // Guards the members below.

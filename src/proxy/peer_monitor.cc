@@ -94,12 +94,12 @@ void PeerMonitor::update_peers(MonotonicTime now) {
 }
 
 bool PeerMonitor::try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
-                                  bool is_required) {
+                                  RouteNeed need) {
   const auto capacity = capacities_.find(proxy_id);
   if (capacity == capacities_.end()) return true;
   const std::size_t live_count = membership_->get_proxy_count() - count_lost_members();
   return peers_[proxy_id].allowance.try_admit_route(now, capacity->second.route_rate,
-                                                    live_count * worker_count, is_required);
+                                                    live_count * worker_count, need);
 }
 
 std::optional<ProxyId> PeerMonitor::find_proxy(ProxyTag tag) const {

@@ -32,7 +32,7 @@ class PeerMonitor {
   void update_peers(MonotonicTime now);
   // Takes every live proxy to have `worker_count` workers that plan routes.
   bool try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
-                       bool is_required);
+                       RouteNeed need);
 
   [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
     return route_planner_;

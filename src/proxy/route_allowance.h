@@ -11,22 +11,22 @@ namespace sigedge::proxy {
 // need routes is thus limited before any of its packets is sent.
 class RouteAllowance {
  public:
-  // A route that is not required leaves half of the burst to those that are.
+  // Each need leaves a third of the burst to the one before it.
   [[nodiscard]] bool try_admit_route(MonotonicTime now, std::uint16_t route_rate,
-                                     std::size_t planner_count, bool is_required) {
+                                     std::size_t planner_count, RouteNeed need) {
     if (route_rate == RouteCapacity::kUnlimitedRate) return true;
     const double rate = 1.0 * route_rate / static_cast<double>(planner_count);
     const double burst = std::max<double>(rate * (kBurstTime / 1.0s), kMinBurst);
     credit_ = std::min<double>(credit_ + rate * ((now - updated_at_) / 1.0s), burst);
     updated_at_ = now;
-    if (credit_ < (is_required ? 1 : burst / 2)) return false;
+    if (credit_ < 1 + static_cast<int>(need) * burst / 3) return false;
     credit_ -= 1;
     return true;
   }
 
  private:
   static constexpr Duration kBurstTime = 500ms;
-  static constexpr double kMinBurst = 4;
+  static constexpr double kMinBurst = 6;
 
   double credit_ = 0;
   MonotonicTime updated_at_;

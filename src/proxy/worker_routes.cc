@@ -49,8 +49,8 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   if (is_new_path) {
     request.draw *= 1.0 * RouteCapacity::kMaxAdmission / RouteCapacity::kAllSecondRoutes - 1;
   }
-  request.try_admit_route = [this](ProxyId proxy_id, bool is_required) {
-    return peers_.try_admit_route(now_, proxy_id, options_.worker_count, is_required);
+  request.try_admit_route = [this](ProxyId proxy_id, RouteNeed need) {
+    return peers_.try_admit_route(now_, proxy_id, options_.worker_count, need);
   };
   const RoutePlanner& planner = *get_route_planner();
   const RoutePlan plan = planner.plan_routes(flow.endpoint, request);

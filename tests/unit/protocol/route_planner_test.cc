@@ -137,9 +137,23 @@ TEST_F(FleetPlanTest, RoutesFollowWeightsAndShares) {
   EXPECT_EQ(count_phones(3), kPhoneCount);
 }
 
-TEST_F(FleetPlanTest, LowSharesCostThirdRoutesButNoSecondOnes) {
+TEST_F(FleetPlanTest, PhoneWhoseRoutesShareAZoneIsAdmittedElsewhereAsForASecondRoute) {
+  lose_proxies({1, 4, 7, 2, 5, 8});
+  run_rounds(1);
+  lost_ids_.clear();
+  for (int index = 0; index < 9; ++index)
+    capacities_[get_proxy_id(index)].admission = RouteCapacity::kAllSecondRoutes;
+  EXPECT_EQ(run_rounds(1), kPhoneCount);
+  EXPECT_EQ(count_routes(0) + count_routes(3) + count_routes(6), kPhoneCount);
+  EXPECT_EQ(run_rounds(5), 0);
+}
+
+TEST_F(FleetPlanTest, LowSharesOfFullProxiesCostThirdRoutesButNoSecondOnes) {
   for (int index = 0; index < 9; ++index)
     capacities_[get_proxy_id(index)].share = RouteCapacity::kFullShare / 4;
+  run_rounds(10);
+  EXPECT_EQ(count_phones(3), kPhoneCount);
+  for (auto& entry : capacities_) entry.second.admission = RouteCapacity::kAllSecondRoutes;
   run_rounds(10);
   EXPECT_EQ(count_phones(2) + count_phones(3), kPhoneCount);
   EXPECT_GT(count_phones(2), kPhoneCount / 2);

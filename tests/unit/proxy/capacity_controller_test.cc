@@ -107,10 +107,10 @@ class CapacityTest : public testing::Test {
     const RoutePlan plan = planner.plan_routes(
         phone.endpoint, {.open_ids = previous,
                          .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS),
-                         .try_admit_route = [&](ProxyId proxy_id, bool is_required) {
+                         .try_admit_route = [&](ProxyId proxy_id, RouteNeed need) {
                            Proxy& proxy = *std::ranges::find(proxies_, proxy_id, &Proxy::id);
                            return proxy.allowance.try_admit_route(
-                               now_, proxy.controller->get_capacity().route_rate, 1, is_required);
+                               now_, proxy.controller->get_capacity().route_rate, 1, need);
                          }});
     phone.routes.clear();
     for (const ProxyId proxy_id : std::span(plan.proxy_ids).first(plan.route_count)) {
@@ -239,17 +239,23 @@ TEST(CapacityControllerTest, RecurringQueuesLowerTheShareAlthoughTheLinkIsIdleBe
   EXPECT_EQ(controller.get_capacity().share, RouteCapacity::kFullShare);
 }
 
-TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesRequiredRoutesFirst) {
+TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesTheGreaterNeedFirst) {
   RouteAllowance allowance;
-  std::array<int, 2> admitted_counts{};
-  for (MonotonicTime now{1h}; now < MonotonicTime(1h + 100s); now += 1ms) {
-    for (const bool is_required : {false, true}) {
-      admitted_counts[is_required ? 1 : 0] +=
-          allowance.try_admit_route(now, 1000, 20, is_required) ? 1 : 0;
+  const auto count_admitted = [&](MonotonicTime start, RouteNeed lower_need,
+                                  RouteNeed higher_need) {
+    std::pair<int, int> counts;
+    for (MonotonicTime now = start; now < start + 100s; now += 1ms) {
+      counts.first += allowance.try_admit_route(now, 1000, 20, lower_need) ? 1 : 0;
+      counts.second += allowance.try_admit_route(now, 1000, 20, higher_need) ? 1 : 0;
     }
+    return counts;
+  };
+  for (const auto& [lower_count, higher_count] :
+       {count_admitted(MonotonicTime(1h), RouteNeed::kThird, RouteNeed::kSecond),
+        count_admitted(MonotonicTime(2h), RouteNeed::kMove, RouteNeed::kThird)}) {
+    EXPECT_LT(lower_count, 25);
+    EXPECT_NEAR(higher_count, 5000, 25);
   }
-  EXPECT_LT(admitted_counts[0], 25);
-  EXPECT_NEAR(admitted_counts[1], 5000, 25);
 }
 
 TEST(CapacityControllerTest, HandshakeStormClosesThirdRoutesThenHandshakesAndKeepsTheShare) {
