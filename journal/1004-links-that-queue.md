@@ -56,3 +56,5 @@ One run of `deployment-three-eighths` lost **0 of 7,000,673 messages**, with no 
   The share now falls for as long as there is a queue, and regains that eight times more slowly.
 - 877 messages reached the core twice while a gateway was slow.
 - Takeover p99.9 was 586 ms at the crash and 1,409 ms at the zone's loss, against 143 ms without a fault.
+
+**Question for 87 machines.** Does the whole deployment hold? It has 2.7 times the peers on each link, which the probe shows to be the cost.
