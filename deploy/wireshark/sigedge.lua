@@ -7,6 +7,7 @@ local UPLINK, DOWNLINK = 0x10, 0x11
 local DIRECTION_NAMES = {[UPLINK] = "Uplink", [DOWNLINK] = "Downlink"}
 -- An uplink datagram's first byte also names its traffic class.
 local CLASS_NAMES = {[0x10] = "Ordinary", [0x12] = "Keepalive", [0x14] = "Path check", [0x16] = "New route"}
+for label = 0x40, 0x7f do CLASS_NAMES[label] = "New request" end
 local DATAGRAM_STREAM = 2
 local PURPOSE_NAMES = {[0] = "New flow", [1] = "Renewal", [DATAGRAM_STREAM] = "Datagram stream"}
 local MAGIC = "SGED\1"

@@ -239,7 +239,24 @@ const RouteTable* Client::find_route_table() const {
 
 PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
   transmission_time_ = now;
-  return current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
+  PeerRoutes routes = current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
+  if (routes.is_redundant && route_loads_.is_busy(now, routes.proxies[0]) &&
+      route_loads_.is_busy(now, routes.proxies[1])) {
+    routes.is_redundant = false;
+  }
+  return routes;
+}
+
+std::optional<AdmissionLevel> Client::get_admission_level(MonotonicTime now,
+                                                          const EndpointId& /*peer*/,
+                                                          ProxyId proxy_id, bool is_forwarded) {
+  const AdmissionLevel level = route_loads_.get_level(now, proxy_id, is_forwarded);
+  const bool is_answering =
+      current_flow_ &&
+      std::ranges::any_of(current_flow_->get_route_table(), [&](const Route& route) {
+        return route.entry.proxy_id == proxy_id && route.path.is_answering();
+      });
+  return is_answering || !level.admits_all() ? std::optional(level) : std::nullopt;
 }
 
 // Only the gateway that forwarded a SIP request knows which core node has it, so its SIP
@@ -297,6 +314,7 @@ void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_num
 
 void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received) {
   const ProxyId proxy_id = received.proxy_id;
+  route_loads_.record_datagram(now, proxy_id, find_frame<OverloadFrame>(received.frames));
   for (const Frame& frame : received.frames) {
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);

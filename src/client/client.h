@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "client/client_types.h"
 #include "client/packet_budget.h"
+#include "client/route_loads.h"
 #include "client/saved_flow.h"
 #include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
@@ -91,6 +92,8 @@ class Client final : private SenderLink {
 
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   std::optional<GatewayId> select_gateway(ByteView message, const PeerRoutes& routes) override;
+  std::optional<AdmissionLevel> get_admission_level(MonotonicTime now, const EndpointId& peer,
+                                                    ProxyId proxy_id, bool is_forwarded) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
@@ -142,6 +145,7 @@ class Client final : private SenderLink {
   std::unique_ptr<ExpiringMap<std::size_t, Destination>> destinations_by_message_hash_;
   CoreNodeId acknowledged_core_node_{};  // Of the AckFrame that `sender_` is handling.
 
+  RouteLoads route_loads_;
   MessageSender sender_;
   MessageReceiver receiver_;
   std::uint64_t dropped_fragment_count_ = 0;

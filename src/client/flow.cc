@@ -15,6 +15,15 @@ std::uint32_t make_timestamp(MonotonicTime now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
 }
 
+// Returns 0 unless `frames` have a fragment of a new request.
+std::uint8_t select_request_label(const FrameList& frames) {
+  const auto* fragment = find_frame<FragmentFrame>(frames);
+  const auto* name = find_frame<GatewayNameFrame>(frames);
+  if (fragment == nullptr || name == nullptr || name->priority == MessagePriority::kNormal)
+    return 0;
+  return make_request_label(fragment->message_id, fragment->index + 1 == fragment->count);
+}
+
 }  // namespace
 
 Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
@@ -380,8 +389,8 @@ void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& fra
   output_.send_datagram(
       get_address(route, carrier.ip_version), carrier.transport,
       sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch, plaintext.get_written(),
-                            buffer,
-                            has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary));
+                            buffer, has_traffic_classes_ ? traffic_class : TrafficClass::kOrdinary,
+                            has_traffic_classes_ ? select_request_label(frames) : 0));
 }
 
 AeadKey Flow::derive_key(Direction direction, const Epoch& epoch) const {

@@ -107,6 +107,7 @@ void GatewayWorker::submit_downlink(QueuedMessage message) {
           relay_.send_message(now_, message.key.endpoint, std::move(message.content),
                               {.timeout = message.timeout,
                                .fails_fast = message.fails_fast,
+                               .priority = message.priority,
                                .awaits_flow = message.awaits_flow})) {
     keys_by_message_number_.emplace(*number, message.key);
   } else {

@@ -15,6 +15,7 @@ constexpr std::string_view kOverloadTag = "sigedge-overload";
 LocalResponse select_failure_response(const sip::Message& request,
                                       std::optional<SendOutcome> outcome) {
   if (!outcome) return {sip::kUnavailable, "queue-full"};
+  if (outcome == SendOutcome::kRefused) return {sip::kUnavailable, "overload"};
   if (outcome == SendOutcome::kNoTrunk) return {{503, "Service Unavailable"}, "no-trunk"};
   // 430 makes a registrar try the phone's next flow (RFC 5626 section 7). A dialog has no other,
   // and a request that may have arrived must not go there, unless it has been cancelled.

@@ -175,6 +175,17 @@ TrunkHealth ProxyTrunks::get_health(MonotonicTime now, ProxyId proxy_id,
   return is_slow ? TrunkHealth::kSlow : TrunkHealth::kResponsive;
 }
 
+std::optional<AdmissionLevel> ProxyTrunks::get_admission_level(MonotonicTime now, ProxyId proxy_id,
+                                                               const EndpointId& endpoint) {
+  const Trunk* trunk = find_trunk(proxy_id, endpoint);
+  if (trunk == nullptr) return std::nullopt;
+  const AdmissionLevel level = trunk->admission.get_level(now);
+  if (level.admits_all() && get_health(now, proxy_id, endpoint) == TrunkHealth::kUnresponsive) {
+    return std::nullopt;
+  }
+  return level;
+}
+
 bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
                                const TrunkMessage& message, std::optional<IdentityHash> identity) {
   Trunk* trunk = find_trunk(proxy_id, endpoint);

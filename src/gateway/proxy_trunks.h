@@ -58,6 +58,13 @@ class ProxyTrunks {
 
   [[nodiscard]] TrunkHealth get_health(MonotonicTime now, ProxyId proxy_id,
                                        const EndpointId& endpoint);
+  void set_admission_level(MonotonicTime now, TrunkId trunk_id, const AdmissionLevel& level) {
+    trunks_.at(trunk_id).admission.set_level(now, level);
+  }
+  // Returns that of the worker that owns `endpoint`, or nothing if it does not answer.
+  [[nodiscard]] std::optional<AdmissionLevel> get_admission_level(MonotonicTime now,
+                                                                  ProxyId proxy_id,
+                                                                  const EndpointId& endpoint);
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker
   // has no trunk, or if its queue, or the share of `identity` in it, is full.
@@ -136,6 +143,7 @@ class ProxyTrunks {
     ClusterSummary cluster;  // From the latest ProxyStatus.
     ShortEpoch epoch{};      // Likewise; 0 if it has none.
     PingMeter pings;
+    ReceivedAdmission admission;
     std::uint64_t capacity_version = 0;  // Of its latest CapacityReport.
     std::uint64_t revocation_digest = 0;
     std::vector<Demotion> demotions;           // Its proxy's.

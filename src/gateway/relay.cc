@@ -100,6 +100,7 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   std::visit(
       Overloaded{
           [&](const DetourReport& report) { trunks.set_detours(trunk_id, report.detours); },
+          [&](const AdmissionLevel& level) { trunks.set_admission_level(now, trunk_id, level); },
           [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
           [&](const Ping& ping) { trunks.answer_ping(now, trunk_id, ping); },
           [&](const DemotionReport& report) { trunks.set_demotions(trunk_id, report.demotions); },
@@ -213,6 +214,14 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
       .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
+// A proxy drops no fragment of a gateway, so a retransmission is not for its overload.
+std::optional<AdmissionLevel> Relay::get_admission_level(MonotonicTime now, const EndpointId& peer,
+                                                         ProxyId proxy_id, bool is_forwarded) {
+  auto level = locator_.get_trunks(peer).get_admission_level(now, proxy_id, peer);
+  if (level && is_forwarded) level->fractions = AdmissionLevel{}.fractions;
+  return level;
+}
+
 void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) {
   ByteArray<kMaxDownlinkFramesSize> buffer;
   ByteWriter encoded(buffer);
@@ -226,7 +235,10 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
   trunks.send_message(proxy_id, peer,
                       RelayedFrame{.endpoint = peer,
                                    .frame = encoded.get_written(),
-                                   .needs_live_path = trunks.may_lack_proxy()},
+                                   .needs_live_path = trunks.may_lack_proxy(),
+                                   .priority = std::holds_alternative<FragmentFrame>(frame)
+                                                   ? transmission_priority_
+                                                   : MessagePriority::kNormal},
                       identity);
 }
 
@@ -241,6 +253,7 @@ bool Relay::admit_retransmission(MonotonicTime now, const EndpointId& peer,
 }
 
 void Relay::handle_transmission(const EndpointId& peer, const Transmission& transmission) {
+  transmission_priority_ = transmission.priority;
   if (transmission.kind == TransmissionKind::kFirst) {
     output_.report_transmission(transmission.message_number, transmission.message);
   }
@@ -312,17 +325,9 @@ GatewayStatus Relay::make_status() const {
 }
 
 void Relay::publish_overload(MonotonicTime now, const OverloadController& controller) {
-  // Well below the controller's time constant. Each trunk's copy may take a system call.
-  constexpr Duration kMinInterval = 4ms;
   overload_ = controller;
   const AdmissionLevel& level = controller.get_level();
-  const bool has_changed = level != published_level_;
-  if (!has_changed && level == AdmissionLevel{}) return;
-  const bool is_final = level == AdmissionLevel{};  // No batch may follow.
-  if (is_final || now - level_published_at_ >=
-                      (has_changed ? kMinInterval : timing::kAdmissionRepeatInterval)) {
-    published_level_ = level;
-    level_published_at_ = now;
+  if (level_publisher_.try_publish(now, level)) {
     trunks_.broadcast_message(level);
     listener_trunks_.broadcast_message(level);
   }

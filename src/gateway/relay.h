@@ -127,6 +127,8 @@ class Relay final : private SenderLink {
 
  private:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
+  std::optional<AdmissionLevel> get_admission_level(MonotonicTime now, const EndpointId& peer,
+                                                    ProxyId proxy_id, bool is_forwarded) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
   bool admit_retransmission(MonotonicTime now, const EndpointId& peer, int previous_timeout_count,
@@ -190,8 +192,8 @@ class Relay final : private SenderLink {
   bool is_core_reachable_ = true;
   bool has_unreachable_node_ = false;
   OverloadController overload_;  // A copy.
-  AdmissionLevel published_level_;
-  MonotonicTime level_published_at_;
+  AdmissionPublisher level_publisher_;
+  MessagePriority transmission_priority_{};  // Of the fragments that `sender_` is sending.
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

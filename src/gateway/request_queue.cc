@@ -19,8 +19,6 @@ constexpr std::size_t kMaxServedPerBatch = 64;
 constexpr std::size_t kSubmittedPerServed = 16;
 // Reading and queueing a request takes this part of the time of serving it.
 constexpr double kPushCost = 0.2;
-// A longer batch contains a pause, and says nothing about the cost of a request.
-constexpr Duration kMaxMeasuredBatchDuration = 120ms;
 // At the onset of an overload, the trunks still hold requests that an earlier level has admitted.
 // Beyond twice the level's delay and this, phones are evading it with a false priority.
 constexpr Duration kMaxPhoneRequestOvershoot = 2s;
@@ -39,17 +37,6 @@ IdentityHash hash_recipient(const sip::Message& request) {
 std::uint64_t hash_transaction(IdentityHash recipient, const sip::Message& request) {
   return absl::HashOf(recipient, request.top_via.branch,
                       request.get_value(sip::HeaderType::kCallId), request.cseq_number);
-}
-
-// A phone's call passes the edge again on its way to the callee. Refusing it then would waste the
-// work of the first pass, and add a call to voicemail.
-bool is_admitted_call(const sip::Message& request) {
-  static const std::string kTokenParameter = fmt::format(";{}=", sip::kViaTokenParameter);
-  return request.method == "INVITE" &&
-         std::ranges::any_of(request.headers, [](const sip::Header& header) {
-           return header.type == sip::HeaderType::kVia &&
-                  header.value.find(kTokenParameter) != std::string_view::npos;
-         });
 }
 
 // A core that has already refused a part of its requests sends the ones with the lowest hashes.
@@ -76,10 +63,9 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
   const std::uint64_t key = hash_transaction(recipient, request);
   const auto original = core_requests_by_key_.find(key);
   const bool has_original = original != core_requests_by_key_.end();
-  const MessagePriority priority = sip::get_message_priority(request);
+  const MessagePriority priority = sip::get_downlink_priority(request);
   // A refused probe would move this gateway's whole load to the others.
-  if (priority == MessagePriority::kNormal || request.method == "OPTIONS" ||
-      is_admitted_call(request)) {
+  if (priority == MessagePriority::kNormal || request.method == "OPTIONS") {
     if (has_original) forward_copies(*original->second);  // An INVITE precedes its CANCEL.
     return output_.route_core_frame(source, frame);
   }
@@ -132,7 +118,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
     serve_entries(now, *entries, max_served_count + (is_overdue ? kSubmittedPerServed : 0));
   }
 
-  if (was_busy_ && elapsed <= kMaxMeasuredBatchDuration) {
+  if (was_busy_ && elapsed <= ServiceTimeMeter::kMaxBatchDuration) {
     meter_.add_sample(elapsed, static_cast<double>(served_count_) +
                                    kPushCost * static_cast<double>(pushed_count_));
   }

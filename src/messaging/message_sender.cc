@@ -12,6 +12,8 @@ namespace {
 
 // How often a message checks for a route, or for the admission of its retransmission.
 constexpr Duration kPollInterval = 250ms;
+// An application may resend a refused message at once. Without a delay, its events would never end.
+constexpr Duration kRefusalDelay = 10ms;
 // Four round trips then release a burst of 500 messages.
 constexpr std::size_t kRetransmissionsPerAck = 8;
 // No later attempt can meet the bound of P2, so congestion or an outage is the likely cause
@@ -251,9 +253,9 @@ void MessageSender::handle_timeout(MonotonicTime now) {
 
 void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& message) {
   if (now >= message.expires_at) {
-    return finish_message(message, message.forwarded_copy_count == 0
-                                       ? link_.get_unsent_outcome(message.peer)
-                                       : SendOutcome::kTimedOut);
+    if (message.forwarded_copy_count != 0) return finish_message(message, SendOutcome::kTimedOut);
+    return finish_message(message, message.is_refused ? SendOutcome::kRefused
+                                                      : link_.get_unsent_outcome(message.peer));
   }
 
   message.awaits_predecessor = false;
@@ -273,8 +275,13 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
                                              .message_number = message.number,
                                              .message = message.content,
                                              .has_timed_out = message.has_timed_out,
-                                             .gateway_id = message.gateway_id});
+                                             .gateway_id = message.gateway_id,
+                                             .priority = message.priority});
     return send_missing_fragments(message, message.repair_proxy);
+  }
+
+  if (const MonotonicTime due_at = find_queued_timeout(now, message); due_at > now) {
+    return set_timer(message, due_at);
   }
 
   if (!message.current_proxies.empty() && !std::exchange(message.has_timed_out, true)) {
@@ -305,6 +312,21 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     message.may_reuse_routes = true;
   }
   transmit_message(now, message, routes);
+}
+
+// A queue can grow after a transmission, and another copy would only lengthen another queue.
+MonotonicTime MessageSender::find_queued_timeout(MonotonicTime now, const PendingMessage& message) {
+  if (message.priority == MessagePriority::kNormal || message.current_proxies.empty()) return now;
+  Duration min_delay = Duration::max();
+  for (const ProxyId proxy_id : message.current_proxies) {
+    const auto level =
+        link_.get_admission_level(now, message.peer, proxy_id, /*is_forwarded=*/true);
+    min_delay = std::min(min_delay, level ? level->queue_delay : 0s);
+  }
+  if (min_delay == 0s) return now;
+  const Duration round_trip = link_.get_routes(now, message.peer).rtt.get_timeout(0);
+  // The reported delay grows with the wait, so each check leaves time for an acknowledgement.
+  return message.last_sent_at + min_delay + round_trip > now ? now + round_trip : now;
 }
 
 // While a peer acknowledges nothing, one message at a time probes its routes for all the others
@@ -373,16 +395,23 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
 
 bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
                                     const PeerRoutes& routes) {
-  if (message.awaits_predecessor) return true;
+  if (message.awaits_predecessor || message.is_refused) return true;
   const bool is_first = !message.first_sent_at;
   ProxyIdList tried_proxies = message.tried_proxies;
   std::optional<ProxyId> first_proxy;
+  Duration queue_delay{};
   if (message.current_proxies.empty()) {
     first_proxy = find_untried_route(routes, count_eligible_routes(routes, message.timeout_count),
                                      tried_proxies);
     if (routes.last_resort && message.timeout_count >= PeerRoutes::kLastResortTimeoutCount)
       first_proxy = routes.last_resort;
     if (!first_proxy) return false;
+    const auto admitting_route = find_admitting_route(now, message, routes, *first_proxy);
+    if (!admitting_route) {
+      refuse_message(now, message);
+      return true;
+    }
+    std::tie(first_proxy, queue_delay) = *admitting_route;
     if (!try_enter_window(now, message)) return true;
     message.last_sent_at = now;
     tried_proxies.push_back(*first_proxy);
@@ -395,6 +424,9 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
       second_proxy =
           find_untried_route(routes, routes.proxies.size() - routes.silent_count, tried_proxies);
     }
+    if (second_proxy && !check_admission(now, message, *second_proxy, /*is_preferred=*/true)) {
+      second_proxy.reset();
+    }
   }
 
   if (is_first) {
@@ -405,8 +437,9 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   }
   if (first_proxy) {
     message.repair_state = RepairState::kNone;
-    set_timer(message, now + compute_timeout(routes, message.timeout_count,
-                                             now - message.first_sent_at.value_or(now)));
+    set_timer(message, now + queue_delay +
+                           compute_timeout(routes, message.timeout_count,
+                                           now - message.first_sent_at.value_or(now)));
     send_copy(message, *first_proxy,
               is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission,
               second_proxy);
@@ -417,6 +450,43 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   }
   if (is_first) message.sampled_proxies = message.current_proxies;
   return true;
+}
+
+std::optional<Duration> MessageSender::check_admission(MonotonicTime now,
+                                                       const PendingMessage& message,
+                                                       ProxyId proxy_id, bool is_preferred) {
+  if (message.priority == MessagePriority::kNormal) return 0s;
+  const std::optional<AdmissionLevel> level =
+      link_.get_admission_level(now, message.peer, proxy_id, message.forwarded_copy_count != 0);
+  if (!level) return is_preferred ? std::optional<Duration>(0s) : std::nullopt;
+  if (!level->admits(static_cast<WorkClass>(message.priority),
+                     compute_admission_hash({instance_, message.number}))) {
+    return std::nullopt;
+  }
+  return level->queue_delay;
+}
+
+std::optional<std::pair<ProxyId, Duration>> MessageSender::find_admitting_route(
+    MonotonicTime now, const PendingMessage& message, const PeerRoutes& routes,
+    ProxyId preferred_id) {
+  if (const auto delay = check_admission(now, message, preferred_id, /*is_preferred=*/true)) {
+    return {{preferred_id, *delay}};
+  }
+  for (const ProxyId proxy_id : routes.proxies) {
+    if (const auto delay = check_admission(now, message, proxy_id, /*is_preferred=*/false)) {
+      return {{proxy_id, *delay}};
+    }
+  }
+  return std::nullopt;
+}
+
+// The retransmissions of an overload's excess would prolong it, so a copy that may be under way
+// gets none either.
+void MessageSender::refuse_message(MonotonicTime now, PendingMessage& message) {
+  leave_window(message);
+  message.is_refused = true;
+  message.expires_at = std::min(message.expires_at, now + kRefusalDelay);
+  set_timer(message, message.expires_at);
 }
 
 void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,

@@ -60,6 +60,14 @@ class SenderLink {
   virtual std::optional<GatewayId> select_gateway(ByteView /*message*/, const PeerRoutes& routes) {
     return routes.gateway_id;
   }
+  // Returns what the proxy admits, or nothing if it is known not to answer. If `is_forwarded`, the
+  // message in question may have been delivered.
+  virtual std::optional<AdmissionLevel> get_admission_level(MonotonicTime /*now*/,
+                                                            const EndpointId& /*peer*/,
+                                                            ProxyId /*proxy_id*/,
+                                                            bool /*is_forwarded*/) {
+    return AdmissionLevel{};
+  }
   virtual void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) = 0;
   virtual void handle_route_timeout(MonotonicTime /*now*/, const EndpointId& /*peer*/,
                                     ProxyId /*proxy_id*/) {}
@@ -88,7 +96,8 @@ class SenderLink {
 // Fragments messages and retransmits them until they are acknowledged or expire. A message starts
 // on two routes at once, so the failure of one costs no time. Each retransmission uses the best
 // route that the message has not tried, and only the first timeout is short. Beyond a peer's
-// CongestionWindow, messages wait, by priority and then by deadline. Not thread-safe.
+// CongestionWindow, messages wait, by priority and then by deadline. A new request that no proxy
+// admits ends at once. Not thread-safe.
 class MessageSender {
  public:
   // The approximate memory of a pending message besides its content.
@@ -176,6 +185,7 @@ class MessageSender {
     WindowState window_state = WindowState::kOutside;
     MessagePriority priority{};
     bool has_waited = false;
+    bool is_refused = false;  // It is sent no more.
     bool awaits_flow = false;
     bool awaits_predecessor = false;
     bool fails_fast = false;
@@ -210,6 +220,8 @@ class MessageSender {
   void record_round_trip(MonotonicTime now, const PendingMessage& message);
   static void add_retransmission_credit(PeerMessages& peer);
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
+  // Returns a time after `now` if every copy may still be in a proxy's queue.
+  MonotonicTime find_queued_timeout(MonotonicTime now, const PendingMessage& message);
   bool admit_retransmission(MonotonicTime now, const PendingMessage& message);
   // Returns false if the message must wait.
   bool try_enter_window(MonotonicTime now, PendingMessage& message);
@@ -219,6 +231,16 @@ class MessageSender {
   // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
   // it has tried every route.
   bool try_next_routes(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
+  // Returns the proxy's queue delay for `message`, or nothing if the proxy would refuse it. One
+  // that does not answer admits a message only if `is_preferred`.
+  std::optional<Duration> check_admission(MonotonicTime now, const PendingMessage& message,
+                                          ProxyId proxy_id, bool is_preferred);
+  // Returns `preferred_id` or else the best route that admits `message`, and its queue delay.
+  std::optional<std::pair<ProxyId, Duration>> find_admitting_route(MonotonicTime now,
+                                                                   const PendingMessage& message,
+                                                                   const PeerRoutes& routes,
+                                                                   ProxyId preferred_id);
+  void refuse_message(MonotonicTime now, PendingMessage& message);
   void send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,
                  std::optional<ProxyId> other_proxy_id);
   void send_missing_fragments(const PendingMessage& message, ProxyId proxy_id);

@@ -42,7 +42,7 @@ enum class SendOutcome : std::uint8_t {
   kTimedOut,      // No acknowledgement arrived; it may have been delivered.
   kUnreachable,   // No proxy forwarded it, and none has a flow for the endpoint.
   kNoTrunk,       // No proxy forwarded it, and one that may have the endpoint has no trunk.
-  kRefused,       // No proxy forwarded it, because the gateway is overloaded.
+  kRefused,       // No proxy forwarded it, because they or the gateway are overloaded.
 };
 
 // Identifies a received message until its deadline.

@@ -35,7 +35,7 @@ FileDescriptor open_socket(const IpAddress& ip, int type, const SocketOptions& o
   if (!ip.is_ipv4()) set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (type == SOCK_STREAM) set_tcp_options(socket);
   if (options.reuse_port) set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
-  set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
+  set_receive_buffer_size(socket, options.receive_buffer_size);
   set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   return socket;
 }
@@ -51,6 +51,10 @@ Error make_socket_error(std::string_view operation, const SocketAddress& address
 }
 
 }  // namespace
+
+void set_receive_buffer_size(const FileDescriptor& socket, int size) {
+  set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, size);
+}
 
 int get_address_family(const IpAddress& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 

@@ -69,4 +69,7 @@ SocketAddress get_local_address(const FileDescriptor& socket);
 // Thread-safe strerror.
 std::string describe_errno(int error_number);
 
+// As SocketOptions::receive_buffer_size.
+void set_receive_buffer_size(const FileDescriptor& socket, int size);
+
 }  // namespace sigedge::net

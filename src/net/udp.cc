@@ -127,6 +127,15 @@ std::uint32_t UdpSocket::read_queued_byte_count() const {
   return read_memory_statistics(socket_)[SK_MEMINFO_RMEM_ALLOC];
 }
 
+std::uint32_t UdpSocket::read_receive_buffer_size() const {
+  return read_memory_statistics(socket_)[SK_MEMINFO_RCVBUF];
+}
+
+// The kernel doubles the value.
+void UdpSocket::set_receive_buffer_size(std::uint32_t size) const {
+  net::set_receive_buffer_size(socket_, static_cast<int>(size / 2));
+}
+
 int UdpSocket::send_datagram(const SocketAddress& destination, ByteView payload,
                              const IpAddress& source_ip) const {
   DatagramSlot slot{};

@@ -28,8 +28,10 @@ class UdpSocket {
   [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
   // Returns how many packets the kernel has dropped, mostly because the receive buffer was full.
   [[nodiscard]] std::uint32_t read_kernel_drop_count() const;
-  // Returns what the kernel charges to the receive buffer, which includes its own overhead.
+  // These three count what the kernel charges to the buffer, which includes its own overhead.
   [[nodiscard]] std::uint32_t read_queued_byte_count() const;
+  [[nodiscard]] std::uint32_t read_receive_buffer_size() const;
+  void set_receive_buffer_size(std::uint32_t size) const;
 
   // Sends one datagram immediately. Returns 0 or an errno value. For `source_ip`, see UdpSender.
   int send_datagram(const SocketAddress& destination, ByteView payload,

@@ -9,6 +9,7 @@
 #include "base/fair_pool.h"
 #include "protocol/message_id.h"
 #include "protocol/message_priority.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
 
@@ -43,6 +44,22 @@ struct AdmissionLevel {
   // The admitted part of each WorkClass, in units of 1 / kAll.
   std::array<std::uint16_t, 4> fractions{kAll, kAll, kAll, kAll};
   Duration queue_delay{};  // That a new request must expect. 0 without a backlog.
+};
+
+// The AdmissionLevel of a trunk's peer, which expires.
+class ReceivedAdmission {
+ public:
+  void set_level(MonotonicTime now, const AdmissionLevel& level) {
+    level_ = level;
+    expires_at_ = now + timing::kAdmissionLifetime;
+  }
+  [[nodiscard]] AdmissionLevel get_level(MonotonicTime now) const {
+    return now < expires_at_ ? level_ : AdmissionLevel{};
+  }
+
+ private:
+  AdmissionLevel level_;
+  MonotonicTime expires_at_;
 };
 
 // The same for all fragments and copies of a message, in its sender and in every node.

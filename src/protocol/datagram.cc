@@ -28,8 +28,10 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
   }
   ByteReader reader(datagram.first(header_size));
   const TrafficClass traffic_class = get_traffic_class(datagram);
-  const auto direction = static_cast<Direction>((reader.read_u8() & ~kResumedTypeBit) -
-                                                2 * static_cast<int>(traffic_class));
+  const std::uint8_t type = reader.read_u8() & ~kResumedTypeBit;
+  const auto direction = is_request_label(type)
+                             ? Direction::kUplink
+                             : static_cast<Direction>(type - 2 * static_cast<int>(traffic_class));
   if (direction != Direction::kUplink && datagram[0] != static_cast<int>(Direction::kDownlink)) {
     return header;
   }
@@ -68,12 +70,15 @@ std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,
 
 ByteView DatagramSealer::seal_datagram(const AeadKey& key, const FlowId& flow_id,
                                        const Epoch& epoch, ByteView plaintext,
-                                       DatagramBuffer& buffer, TrafficClass traffic_class) {
+                                       DatagramBuffer& buffer, TrafficClass traffic_class,
+                                       std::uint8_t request_label) {
   const auto client_epoch = static_cast<std::uint64_t>(client_epoch_);
   const std::uint64_t sequence_number = (client_epoch & kUpperHalfMask) + next_sequence_number_++;
   ByteWriter writer(buffer);
-  writer.write_u8(static_cast<int>(direction_) + 2 * static_cast<int>(traffic_class) +
-                  (client_epoch != 0 ? kResumedTypeBit : 0));
+  const int type = request_label != 0
+                       ? request_label
+                       : static_cast<int>(direction_) + 2 * static_cast<int>(traffic_class);
+  writer.write_u8(type + (client_epoch != 0 ? kResumedTypeBit : 0));
   writer.write_bytes(flow_id.bytes);
   writer.write_bytes(epoch.bytes);
   writer.write_u64(sequence_number);

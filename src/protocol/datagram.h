@@ -7,6 +7,7 @@
 #include "crypto/hash.h"
 #include "protocol/identifiers.h"
 #include "protocol/limits.h"
+#include "protocol/request_label.h"
 
 namespace sigedge {
 
@@ -15,7 +16,7 @@ enum class Direction : std::uint8_t { kUplink = 0x10, kDownlink = 0x11 };
 
 // Each class has its own queue in a proxy, which serves them in the order ordinary, path check,
 // keepalive, new route. No class therefore gains over an ordinary datagram. Twice the value is
-// added to the first byte of an uplink datagram.
+// added to the first byte of an uplink datagram. One with a request label is ordinary.
 enum class TrafficClass : std::uint8_t { kOrdinary, kKeepalive, kPathCheck, kNewRoute };
 inline constexpr std::size_t kTrafficClassCount = 4;
 
@@ -45,7 +46,8 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram);
 
 // The result is arbitrary if the first byte of `datagram` is invalid.
 inline TrafficClass get_traffic_class(ByteView datagram) {
-  return static_cast<TrafficClass>(datagram.empty() ? 0 : datagram[0] / 2 % kTrafficClassCount);
+  if (datagram.empty() || is_request_label(datagram[0])) return TrafficClass::kOrdinary;
+  return static_cast<TrafficClass>(datagram[0] / 2 % kTrafficClassCount);
 }
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
@@ -69,10 +71,10 @@ class DatagramSealer {
   DatagramSealer(const DatagramSealer&) = delete;
   DatagramSealer& operator=(const DatagramSealer&) = delete;
 
-  // Returns the datagram, which is in `buffer`.
+  // Returns the datagram, which is in `buffer`. A `request_label` other than 0 is its first byte.
   ByteView seal_datagram(const AeadKey& key, const FlowId& flow_id, const Epoch& epoch,
                          ByteView plaintext, DatagramBuffer& buffer,
-                         TrafficClass traffic_class = {});
+                         TrafficClass traffic_class = {}, std::uint8_t request_label = 0);
 
   void skip_sequence_numbers(std::uint64_t count) { next_sequence_number_ += count; }
 

@@ -9,9 +9,6 @@
 namespace sigedge {
 namespace {
 
-// At ten times the capacity, a new request waits 90 ms, which is less than a phone waits beyond its
-// round trip. The loop is stable while a new level takes effect within twice kHalvingDelay.
-constexpr Duration kHalvingDelay = 15ms;
 constexpr Duration kExcessTarget = 5ms;
 constexpr Duration kNewCallTarget = 10ms;
 constexpr Duration kNewRequestTarget = 40ms;
@@ -46,10 +43,6 @@ constexpr Duration kMaxUpdateInterval = 100ms;
 // Shorter delays also occur well below a worker's capacity.
 constexpr Duration kMinReportedDelay = 10ms;
 constexpr Duration kMinOverloadDelay = 100ms;
-
-double compute_fraction(Duration delay, Duration target) {
-  return delay <= target ? 1 : std::exp2((target - delay) * 1.0 / kHalvingDelay);
-}
 
 }  // namespace
 
@@ -123,6 +116,10 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
   }
 }
 
+double OverloadController::compute_fraction(Duration delay, Duration target) const {
+  return delay <= target ? 1 : std::exp2((target - delay) * 1.0 / halving_delay_);
+}
+
 double OverloadController::get_max_fraction(WorkClass work_class) const {
   return kMaxFractionFactor * mean_fractions_[static_cast<std::size_t>(work_class)] +
          kMaxFractionOffset;
@@ -130,6 +127,20 @@ double OverloadController::get_max_fraction(WorkClass work_class) const {
 
 Duration OverloadController::get_max_delay() const {
   return ordinary_allowance_.get_allowance() + kNewRequestTarget;
+}
+
+bool AdmissionPublisher::try_publish(MonotonicTime now, const AdmissionLevel& level) {
+  // Well below the controller's time constant. Each trunk's copy may take a system call.
+  constexpr Duration kMinInterval = 4ms;
+  const bool has_changed = level != published_level_;
+  const bool is_due =
+      level == AdmissionLevel{}
+          ? has_changed  // No batch may follow.
+          : now - published_at_ >= (has_changed ? kMinInterval : timing::kAdmissionRepeatInterval);
+  if (!is_due) return false;
+  published_level_ = level;
+  published_at_ = now;
+  return true;
 }
 
 }  // namespace sigedge

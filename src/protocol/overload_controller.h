@@ -17,6 +17,9 @@ struct QueueDelays {
 // Measures the time that a busy worker needs for a queued request.
 class ServiceTimeMeter {
  public:
+  // A longer batch contains a pause, and says nothing about the cost of a request.
+  static constexpr Duration kMaxBatchDuration = 120ms;
+
   void add_sample(Duration elapsed, double request_count);
   [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
 
@@ -27,7 +30,7 @@ class ServiceTimeMeter {
 };
 
 // Derives a worker's AdmissionLevel from its delays. Each class has a target delay, and its
-// admitted fraction halves with every kHalvingDelay beyond that. The queue is thus the only
+// admitted fraction halves with every `halving_delay` beyond that. The queue is thus the only
 // integrator, and the loop's time constant is the same at any load. A burst allowance is added to
 // the targets, and is used up while the delay lasts (journal/1040-one-admission-level.md). It
 // performs no I/O and reads no clock. Not thread-safe.
@@ -35,6 +38,11 @@ class OverloadController {
  public:
   // A burst of 3 s of work loses nothing, and its delay stays within the bound of P2.
   static constexpr Duration kMaxBurstAllowance = 3600ms;
+
+  // The loop is stable while a new level takes effect within twice `halving_delay`. With the
+  // default, a new request waits 90 ms at ten times the capacity, which is less than a phone waits
+  // beyond its round trip.
+  explicit OverloadController(Duration halving_delay = 15ms) : halving_delay_(halving_delay) {}
 
   // `utilization` is the part of the worker's capacity that the last seconds' work has needed. Only
   // the rest can serve a burst's backlog, so it limits the allowance.
@@ -61,6 +69,9 @@ class OverloadController {
     MonotonicTime refill_at_;
   };
 
+  [[nodiscard]] double compute_fraction(Duration delay, Duration target) const;
+
+  Duration halving_delay_;
   BurstAllowance ordinary_allowance_;
   BurstAllowance excess_allowance_;  // A heavy user cannot use up the other one.
   BurstAllowance link_allowance_;
@@ -68,6 +79,17 @@ class OverloadController {
   std::array<double, 4> mean_fractions_{1, 1, 1, 1};
   MonotonicTime updated_at_;
   MonotonicTime overloaded_until_;
+};
+
+// Decides when a worker sends its AdmissionLevel on its trunks.
+class AdmissionPublisher {
+ public:
+  // Returns whether `level` is due. Call it after each update.
+  [[nodiscard]] bool try_publish(MonotonicTime now, const AdmissionLevel& level);
+
+ private:
+  AdmissionLevel published_level_;
+  MonotonicTime published_at_;
 };
 
 }  // namespace sigedge

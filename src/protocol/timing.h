@@ -63,9 +63,13 @@ static_assert(kDrainIdleTime > kDrainPropagationTime + kMaxRetransmissionTimeout
 
 // The longest that a request of the core waits in a gateway worker's queue.
 inline constexpr Duration kMaxQueueDelay = kMaxTakeoverDelay - 250ms;
-// A gateway repeats its AdmissionLevel while it has a backlog, and a proxy forgets an old one.
+// A worker repeats its AdmissionLevel while it has a backlog, and a trunk's peer forgets an old
+// one.
 inline constexpr Duration kAdmissionRepeatInterval = 100ms;
 inline constexpr Duration kAdmissionLifetime = 5 * kAdmissionRepeatInterval;
+// A phone hears a proxy's level only beside other frames, and no refusal may follow the end of an
+// overload by 2 s.
+inline constexpr Duration kPhoneAdmissionLifetime = 1s;
 
 // A store client counts no acknowledgement that arrives later than this after it started a write.
 inline constexpr Duration kStoreOperationTimeout = 2s;

@@ -35,6 +35,7 @@ enum class ExtensionType : std::uint8_t {
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
   kHolder = 0x48,
+  kPriority = 0x50,
   kEpoch = 0x58,
   kFence = 0x59,
 };
@@ -217,6 +218,10 @@ struct TrunkExtensionWriter {
     if (!relayed.identity.empty()) write_header(ExtensionType::kNamed, 0);
     if (relayed.is_first_transmission) write_header(ExtensionType::kFirstTransmission, 0);
     if (relayed.needs_live_path) write_header(ExtensionType::kNeedsLivePath, 0);
+    if (relayed.priority != MessagePriority::kNormal) {
+      write_header(ExtensionType::kPriority, 1);
+      writer.write_u8(static_cast<std::uint8_t>(relayed.priority));
+    }
     if (relayed.phone_address) {
       write_header(ExtensionType::kPhoneAddress, 18);
       writer.write_bytes(relayed.phone_address->ip.bytes);
@@ -293,6 +298,9 @@ struct TrunkExtensionReader {
     relayed.is_first_transmission |= type == ExtensionType::kFirstTransmission;
     relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
+    if (type == ExtensionType::kPriority) {
+      relayed.priority = std::min(MessagePriority{value.read_u8()}, MessagePriority::kNewCall);
+    }
     if (type == ExtensionType::kReturnRequest) {
       relayed.return_request = {decode_monotonic_time(value), GatewayId{value.read_u32()},
                                 value.read_u8(), MessagePriority{value.read_u8()},

@@ -133,6 +133,7 @@ struct RelayedFrame {
   // From gateway to proxy. A proxy that has only an address hint discards the frame
   // instead of holding it, so that the gateway can know that the message was not sent.
   bool needs_live_path = false;
+  MessagePriority priority{};  // Of a fragment's message.
 
   std::optional<ReturnRequest> return_request;  // Unless the named gateway is the only one.
 };

@@ -61,6 +61,9 @@ class GatewayTrunks {
   // Returns false if the message was dropped. A phone's frame counts against its identity's share
   // of the trunk's queue.
   bool send_message(TrunkId trunk_id, const TrunkMessage& message);
+  void broadcast_message(const TrunkMessage& message) {
+    for (Trunk& trunk : trunks_) trunk.writer.send_message(message);
+  }
   // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
   FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                const FragmentFrame& fragment, const GatewayNameFrame* name);

@@ -24,11 +24,13 @@ void OverloadMonitor::set_backlog(MonotonicTime now, TrafficClass queue, bool ha
   state.backlog_started_at = has_backlog ? started_at : kNoDeadline;
 }
 
-void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
+void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count,
+                                   bool has_excess_requests) {
   using enum ShedLevel;
   has_excess_loads_ = load_count > kOverloadLoadCount;
   ShedLevel level = load_count > kTargetLoadCount ? kNotices : kNothing;
   if (has_excess_loads_) level = kKeepalives;
+  if (has_excess_requests) level = kSecondCopies;
   for (Queue& queue : queues_) {
     // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
     const bool has_messages = &queue == &get_queue(TrafficClass::kOrdinary);

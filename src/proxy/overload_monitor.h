@@ -5,8 +5,8 @@
 
 namespace sigedge::proxy {
 
-// What an overloaded worker sheds. Each level includes those before it. Messages are dropped only
-// when their own socket overflows.
+// What an overloaded worker sheds. Each level includes those before it. The worker's
+// OverloadController decides about messages.
 enum class ShedLevel : std::uint8_t { kNothing, kNotices, kHandshakes, kKeepalives, kSecondCopies };
 
 // Derives a worker's ShedLevel from its queues' delays and drops. Unlike CPU time, those mean the
@@ -17,7 +17,7 @@ class OverloadMonitor {
   void set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog);
   void record_drop(TrafficClass queue) { get_queue(queue).has_dropped = true; }
   // Judges the time since the previous call. `load_count` flows are waiting to be loaded.
-  void update_level(MonotonicTime now, std::size_t load_count);
+  void update_level(MonotonicTime now, std::size_t load_count, bool has_excess_requests = false);
 
   [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] bool admits_new_routes() const;

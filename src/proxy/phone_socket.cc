@@ -1,6 +1,5 @@
 #include "proxy/phone_socket.h"
 
-#include <linux/filter.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -9,7 +8,8 @@
 
 #include "net/clock.h"
 #include "protocol/datagram.h"
-#include "protocol/flow_id.h"
+#include "proxy/socket_programs.h"
+#include "service/log.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -17,35 +17,18 @@ namespace {
 constexpr std::size_t kReceiveBatchSize = 64;
 // These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
-constexpr std::size_t kMaxDiscardsPerIteration = 16 * kReceiveBatchSize;
 // Unless the worker admits new routes, one batch of them is read in this many iterations.
 constexpr std::size_t kIterationsPerNewRouteBatch = 16;
-constexpr std::size_t kMinBufferBytesPerDatagram = 768;
+// What the kernel charges to a buffer for a datagram, besides its payload.
+constexpr std::size_t kBufferBytesPerDatagram = 768;
+// It holds several batches, so a full buffer is always seen as a backlog.
+constexpr std::size_t kMinBufferSize = 512 << 10;
+// Of the sockets other than that for messages.
+constexpr int kMaxControlBufferSize = 4 << 20;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
-
-// The program is get_traffic_class(datagram) * worker_count + select_worker(shard, worker_count).
-Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
-  std::vector<sock_filter> instructions = {
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, 2),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, kTrafficClassCount),
-      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, worker_count),
-      BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-      BPF_STMT(BPF_RET | BPF_A, 0)};
-  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
-  if (setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                 sizeof(program)) != 0) {
-    return make_error("cannot steer datagrams to {} workers: {}", worker_count,
-                      net::describe_errno(errno));
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -68,10 +51,13 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
       setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
       sockets.push_back(*std::move(socket));
     }
-    options.receive_buffer_size =
-        std::min(options.receive_buffer_size, QueueDelayLimiter::kMaxControlBufferSize);
+    options.receive_buffer_size = std::min(options.receive_buffer_size, kMaxControlBufferSize);
   }
-  const Result<> attached = attach_steering_program(workers.front().front(), worker_count);
+  Result<net::UdpSocket> malformed_socket = net::UdpSocket::bind(address, options);
+  if (!malformed_socket) return malformed_socket.error();
+  Result<> attached = attach_drop_program(*malformed_socket);
+  if (attached) attached = attach_steering_program(workers.front().front(), worker_count);
+  workers.front().push_back(*std::move(malformed_socket));
   if (!attached) return attached.error();
   return workers;
 }
@@ -102,34 +88,56 @@ void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
   flush_task_.schedule();
 }
 
+void PhoneSocket::set_request_filter(const RequestFilter& filter) {
+  if (filter == request_filter_) return;
+  if (const Result<> attached = attach_request_filter(sockets_.front(), filter); !attached) {
+    return service::log_warning("cannot filter new requests", {{"error", attached.error()}});
+  }
+  request_filter_ = filter;
+}
+
 std::uint64_t PhoneSocket::read_drop_count(TrafficClass queue) const {
-  const Input& input = inputs_[static_cast<std::size_t>(queue)];
-  return input.socket.read_kernel_drop_count() + input.discarded_count;
+  return sockets_[static_cast<std::size_t>(queue)].read_kernel_drop_count();
+}
+
+Duration PhoneSocket::read_message_delay() const {
+  const Input& input = inputs_.front();
+  return input.limit.has_backlog()
+             ? input.limit.predict_delay(input.socket.read_queued_byte_count())
+             : 0s;
+}
+
+std::uint64_t PhoneSocket::read_malformed_count() const {
+  return sockets_.size() > kTrafficClassCount ? sockets_.back().read_kernel_drop_count() : 0;
 }
 
 void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
-  const bool has_messages = input.queue == TrafficClass::kOrdinary;
-  const bool is_stale = input.delay_limiter.should_discard(now);
-  std::size_t max_count = has_messages ? kMaxMessagesPerIteration : kReceiveBatchSize;
-  if (is_stale) {
-    max_count = kMaxDiscardsPerIteration;
-  } else if (input.queue == TrafficClass::kNewRoute && !callbacks_.admits_new_routes() &&
-             ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) {
+  if (input.queue == TrafficClass::kNewRoute && !callbacks_.admits_new_routes() &&
+      ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) {
     // A backlog that is left on purpose must not delay the loads.
     return callbacks_.on_read(now, input.queue, /*has_backlog=*/false);
   }
+  const std::size_t max_count =
+      input.queue == TrafficClass::kOrdinary ? kMaxMessagesPerIteration : kReceiveBatchSize;
   std::size_t count = 0;
+  std::size_t byte_count = 0;
   bool has_backlog = true;
   while (has_backlog && count < max_count) {
     const std::span<const net::ReceivedDatagram> batch = receiver_.receive_batch(input.socket);
     count += batch.size();
+    for (const net::ReceivedDatagram& datagram : batch) {
+      byte_count += datagram.payload.size() + kBufferBytesPerDatagram;
+    }
     has_backlog = batch.size() == kReceiveBatchSize;
-    if (!is_stale) handle_batch(batch);
+    handle_batch(batch);
   }
-  if (is_stale) input.discarded_count += count;
-  const std::size_t queued_byte_count = has_backlog ? input.socket.read_queued_byte_count() : 0;
-  input.delay_limiter.record_read(now, queued_byte_count / kMinBufferBytesPerDatagram, count);
+  input.limit.record_read(now, byte_count, has_backlog);
+  const std::size_t buffer_size =
+      std::min(std::max(input.limit.get_max_size(), kMinBufferSize), input.max_buffer_size);
+  if (std::exchange(input.buffer_size, buffer_size) != buffer_size) {
+    input.socket.set_receive_buffer_size(buffer_size);
+  }
   callbacks_.on_read(now, input.queue, has_backlog);
 
   // At a low rate, polling would cost more wake-ups than it saves.

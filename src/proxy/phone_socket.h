@@ -9,11 +9,11 @@
 #include "protocol/datagram.h"
 #include "proxy/local_addresses.h"
 #include "proxy/phone_path.h"
-#include "proxy/queue_delay_limiter.h"
+#include "proxy/socket_queue_limit.h"
 
 namespace sigedge::proxy {
 
-// By TrafficClass.
+// By TrafficClass. The first worker has one more, which only counts malformed datagrams.
 using WorkerSockets = std::vector<net::UdpSocket>;
 
 // Binds each worker's sockets to `address`. The kernel gives a datagram to the worker that owns its
@@ -43,9 +43,13 @@ class PhoneSocket {
   PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, PhoneSocketCallbacks callbacks);
 
   void send_datagram(const PhonePath& path, ByteView datagram);
+  void set_request_filter(const RequestFilter& filter);
 
   [[nodiscard]] LocalAddresses& get_local_addresses() { return local_addresses_; }
   [[nodiscard]] std::uint64_t read_drop_count(TrafficClass queue) const;
+  // Returns the time that reading the socket for messages would take.
+  [[nodiscard]] Duration read_message_delay() const;
+  [[nodiscard]] std::uint64_t read_malformed_count() const;
   [[nodiscard]] std::uint64_t get_send_drop_count() const { return sender_.get_drop_count(); }
 
  private:
@@ -57,8 +61,9 @@ class PhoneSocket {
     net::DescriptorWatcher watcher;
     net::Timer timer;
     MonotonicTime read_at;
-    QueueDelayLimiter delay_limiter{queue};
-    std::uint64_t discarded_count = 0;
+    SocketQueueLimit limit{queue};
+    const std::size_t max_buffer_size = socket.read_receive_buffer_size();
+    std::size_t buffer_size = max_buffer_size;
   };
 
   void read_input(Input& input);
@@ -71,6 +76,7 @@ class PhoneSocket {
   LocalAddresses local_addresses_;
   net::DeferredTask flush_task_;
   std::deque<Input> inputs_;
+  RequestFilter request_filter_;
   std::size_t contended_iteration_count_ = 0;
 };
 

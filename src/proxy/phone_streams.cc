@@ -78,6 +78,14 @@ void PhoneStreams::confirm_stream(const SocketAddress& peer, IdentityHash identi
   stream.close_timer.start_after(idle_timeout_);
 }
 
+void PhoneStreams::reject_stream(const SocketAddress& peer) {
+  constexpr Duration kFlushTime = 10ms;
+  const auto entry = streams_.find(peer);
+  if (entry != streams_.end() && !entry->second.identity) {
+    entry->second.close_timer.start_after(kFlushTime);
+  }
+}
+
 void PhoneStreams::send_datagram(const SocketAddress& peer, ByteView datagram) {
   const auto stream = streams_.find(peer);
   FramedDatagramBuffer buffer;

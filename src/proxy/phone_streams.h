@@ -24,6 +24,8 @@ class PhoneStreams {
   void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
   // A fresh, authentic datagram of `identity` arrived from `peer`. Nothing else keeps it open.
   void confirm_stream(const SocketAddress& peer, IdentityHash identity);
+  // Closes the stream soon, unless it has been confirmed.
+  void reject_stream(const SocketAddress& peer);
   void send_datagram(const SocketAddress& peer, ByteView datagram);
 
   [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }

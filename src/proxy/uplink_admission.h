@@ -11,12 +11,11 @@ namespace sigedge::proxy {
 class UplinkAdmission {
  public:
   void set_level(MonotonicTime now, const AdmissionLevel& level) {
-    level_ = level;
-    expires_at_ = now + timing::kAdmissionLifetime;
+    received_.set_level(now, level);
   }
 
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const {
-    return now < expires_at_ ? level_.queue_delay : 0s;
+    return received_.get_level(now).queue_delay;
   }
 
   // All fragments and copies of a new request have one hash, in every proxy. Other messages are
@@ -24,23 +23,21 @@ class UplinkAdmission {
   [[nodiscard]] bool try_admit_fragment(MonotonicTime now, std::string_view identity,
                                         const FragmentFrame& fragment, const GatewayNameFrame& name,
                                         Duration age) {
-    if (now >= expires_at_) return true;
+    const AdmissionLevel level = received_.get_level(now);
     const MessagePriority priority = name.priority;
     // The first transmission is still in the gateway's queue.
-    if (name.is_retransmission && priority != MessagePriority::kNormal &&
-        age < level_.queue_delay) {
+    if (name.is_retransmission && priority != MessagePriority::kNormal && age < level.queue_delay) {
       return false;
     }
-    if (level_.admits_all()) return true;
+    if (level.admits_all()) return true;
     MessageId id = fragment.message_id;
     if (priority == MessagePriority::kNormal) id.number += now.time_since_epoch() / 100ms;
-    return level_.admits(classifier_.classify_message(now, hash_identity(identity), priority),
-                         compute_admission_hash(id));
+    return level.admits(classifier_.classify_message(now, hash_identity(identity), priority),
+                        compute_admission_hash(id));
   }
 
  private:
-  AdmissionLevel level_;
-  MonotonicTime expires_at_;
+  ReceivedAdmission received_;
   WorkClassifier classifier_;
 };
 

@@ -104,22 +104,23 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
   const std::optional<TrunkMessage> decoded = trunks_.receive_message(now, trunk_id, message);
   if (!decoded) return;
   std::visit(
-      Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
-                 [&](const GatewayStatus& status) {
-                   if (status.time_since_step_back &&
-                       *status.time_since_step_back < now - epoch_adopted_at_) {
-                     adopt_epoch(output_.acquire_epoch());
-                   }
-                   peers_.handle_heartbeat(now, trunk_id);
-                 },
-                 [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
-                 [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
-                 [&](const CapacityReport& report) {
-                   for (const auto& [proxy_id, capacity] : report.capacities) {
-                     if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
-                   }
-                 },
-                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
+      Overloaded{
+          [&](const RelayedFrame& relayed) { submit_downlink_frame(trunk_id, relayed, message); },
+          [&](const GatewayStatus& status) {
+            if (status.time_since_step_back &&
+                *status.time_since_step_back < now - epoch_adopted_at_) {
+              adopt_epoch(output_.acquire_epoch());
+            }
+            peers_.handle_heartbeat(now, trunk_id);
+          },
+          [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+          [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
+          [&](const CapacityReport& report) {
+            for (const auto& [proxy_id, capacity] : report.capacities) {
+              if (proxy_id != proxy_id_) peers_.set_capacity(proxy_id, capacity);
+            }
+          },
+          [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
 }
 
@@ -133,7 +134,8 @@ void Worker::set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog
 
 void Worker::handle_tick(MonotonicTime now) {
   advance_time(now);
-  overload_.update_level(now, load_queue_.get_load_count());
+  overload_.update_level(now, load_queue_.get_load_count(), requests_.is_overloaded());
+  sender_admission_.update_filter(socket_delay_);
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
@@ -144,6 +146,7 @@ void Worker::handle_tick(MonotonicTime now) {
   finish_liveness_checks();
   hints_.expire_restored_hints(cluster_time_, options_.idle_timeout);
   update_peers();
+  update_overload_frame();
   send_notices();
   if (is_draining_ && notices_.is_first_pass_complete()) {
     drained_at_ =
@@ -215,6 +218,7 @@ void Worker::advance_time(MonotonicTime now) {
   if (now - now_ > options_.pause_threshold || cluster_time < cluster_time_) {
     adopt_epoch(output_.acquire_epoch());
     trunks_.close_all_trunks();
+    requests_.discard_entries();
   }
   now_ = now;
   cluster_time_ = cluster_time;
@@ -389,8 +393,7 @@ ProxyStatus Worker::make_status() const {
                                  view_.route_planner->get_registered_count(proxy_id_)),
                              .active_route_count = static_cast<std::uint8_t>(options_.route_count),
                              .keepalive_interval = options_.keepalive.interval},
-          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies ||
-                     (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_),
+          .is_busy = is_busy(),
           .revocation_digest = view_.revocations->digest,
           .capacity = capacity_,
           .epoch = shorten_epoch(epoch_)};

@@ -9,6 +9,7 @@
 #include "protocol/traffic_key_deriver.h"
 #include "proxy/client_epoch_table.h"
 #include "proxy/flow_table.h"
+#include "proxy/fragment_queue.h"
 #include "proxy/gateway_trunks.h"
 #include "proxy/hint_table.h"
 #include "proxy/identity_limits.h"
@@ -18,6 +19,7 @@
 #include "proxy/path_validator.h"
 #include "proxy/peer_monitor.h"
 #include "proxy/replay_floor_table.h"
+#include "proxy/sender_admission.h"
 #include "proxy/worker_types.h"
 
 namespace sigedge::proxy {
@@ -55,6 +57,16 @@ class Worker {
   void record_drop(TrafficClass queue) { overload_.record_drop(queue); }
   // Returns whether TrafficClass::kNewRoute should be read as often as the others.
   [[nodiscard]] bool admits_new_routes() const { return overload_.admits_new_routes(); }
+  // Optional. Call it after each batch of inputs and each tick, and again while
+  // has_queued_requests(). Until the next call, at most `max_served_count` fragments of new
+  // requests are relayed, and the others wait. `socket_delay` is the time that reading the socket
+  // for messages would take.
+  void finish_batch(MonotonicTime now, std::size_t max_served_count, Duration socket_delay = {});
+  [[nodiscard]] bool has_queued_requests() const { return !requests_.is_empty(); }
+  // What the socket for messages should pass. It changes only in a tick.
+  [[nodiscard]] const RequestFilter& get_request_filter() const {
+    return sender_admission_.get_filter();
+  }
 
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
@@ -134,6 +146,18 @@ class Worker {
   void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;
 
+  // worker_overload.cc: new requests for which the worker has no time.
+  FrameList submit_uplink_fragment(const Flow& flow, const PhonePath& source,
+                                   const FragmentFrame& fragment, const GatewayNameFrame* name);
+  // `message` is the encoding of `relayed`.
+  void submit_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed, ByteView message);
+  void serve_request(const FragmentQueue::Entry& entry);
+  [[nodiscard]] bool is_busy() const;
+  void update_overload_frame();
+  // Returns the plaintext, whose first `size` bytes `buffer` has already.
+  ByteView append_overload_frame(const Flow& flow, const PhonePath& path, PlaintextBuffer& buffer,
+                                 std::size_t size) const;
+
   // worker_liveness.cc: which of an endpoint's clients still runs.
   // Returns whether the datagram has made its client epoch the current one. If not, it is handled.
   bool handle_candidate_frames(Flow& flow, const DatagramHeader& header, const PhonePath& source,
@@ -177,6 +201,11 @@ class Worker {
   std::deque<LivenessCheck> liveness_checks_;  // By deadline.
   GatewayTrunks trunks_;
   OverloadMonitor overload_;
+  FragmentQueue requests_;
+  SenderAdmission sender_admission_;
+  Duration socket_delay_{};
+  AdmissionPublisher level_publisher_;
+  std::optional<OverloadFrame> overload_frame_;
   PeerMonitor peers_;
   RouteCapacity capacity_{.weight = options_.weight};
   KeepaliveDelayMeter keepalive_delays_{options_.keepalive.interval};

@@ -1,6 +1,5 @@
 // The part of Worker that handles one datagram or one relayed frame.
 
-#include "proxy/queue_delay_limiter.h"
 #include "proxy/worker.h"
 
 namespace sigedge::proxy {
@@ -8,6 +7,8 @@ namespace {
 
 constexpr std::size_t kTypicalBatchSize = 64;
 constexpr int kKeepalivesPerIdleTimeout = 3;
+// A phone repeats a keepalive after 750 ms, which includes its round trip.
+constexpr Duration kMaxKeepaliveLoadTime = 400ms;
 
 RelayedFrame make_relayed_frame(const Flow& flow, const Frame& frame, PlaintextBuffer& buffer) {
   ByteWriter encoded(buffer);
@@ -57,6 +58,8 @@ void Worker::prefetch_for_trunk_messages(std::span<const ByteView> messages) con
 void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteView datagram) {
   advance_time(now);
   ++statistics_.received_datagram_count;
+  if (get_traffic_class(datagram) == TrafficClass::kOrdinary)
+    ++sender_admission_.get_counts().received;
   const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
   if (!header || header->direction != Direction::kUplink) return count_drop(DropReason::kMalformed);
 
@@ -126,17 +129,21 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
   if (!admit_frames(flow, frames)) return;
+  if (header.traffic_class == TrafficClass::kOrdinary) ++sender_admission_.get_counts().authentic;
   if (source.transport == Transport::kUdp) {
     latest_datagram_at_ = now_;
   } else if (is_link_congested() && flow.has_path && flow.path.transport == Transport::kUdp) {
     // The phone takes congestion for blocked UDP, and on TCP it would send twice the packets.
+    // The reply has only the OverloadFrame.
+    send_frames(flow, source, flow.window.get_highest(), {});
+    output_.reject_stream(source.address);
     return count_drop(DropReason::kOverload);
   } else {
     output_.confirm_stream(source.address, flow.get_identity());
   }
 
   // A keepalive that has timed out gets only the challenge. A reply would be a round-trip sample.
-  if (load_time > QueueDelayLimiter::kMaxControlDelay) {
+  if (load_time > kMaxKeepaliveLoadTime) {
     frames.erase(std::remove_if(frames.begin(), frames.end(),
                                 [](const Frame& frame) {
                                   return std::holds_alternative<KeepaliveFrame>(frame);
@@ -158,7 +165,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   for (const Frame& frame : frames) {
     if (const auto* ack = std::get_if<AckFrame>(&frame)) relay_ack(flow, *ack);
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
-      reply = relay_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
+      reply = submit_uplink_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
     }
   }
   const auto* keepalive = find_frame<KeepaliveFrame>(frames);
@@ -283,6 +290,7 @@ void Worker::complete_fragment(const FragmentOutcome& outcome) {
     count_drop(*outcome.drop_reason);
   } else {
     ++statistics_.uplink_fragment_count;
+    ++sender_admission_.get_counts().served;
   }
   const Flow* flow = outcome.refusal ? flows_.find_flow(outcome.flow_id) : nullptr;
   if (flow != nullptr && flow->has_path && flow->epoch_number == epoch_number_) {
@@ -336,7 +344,9 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
   } else if (!is_held) {
     return count_drop(DropReason::kUnvalidatedPath);
   }
-  if (frame_type == FragmentFrame::kType) ++statistics_.downlink_fragment_count;
+  if (frame_type != FragmentFrame::kType) return;
+  ++statistics_.downlink_fragment_count;
+  ++sender_admission_.get_counts().served;
 }
 
 void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
@@ -358,7 +368,10 @@ void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
 void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                          const FrameList& frames) {
   PlaintextBuffer buffer;
-  send_plaintext(flow, path, encode_plaintext(echo, frames, buffer));
+  ByteView plaintext = encode_plaintext(echo, frames, buffer);
+  if (frames.size() < kMaxFrameCount)
+    plaintext = append_overload_frame(flow, path, buffer, plaintext.size());
+  send_plaintext(flow, path, plaintext);
 }
 
 void Worker::send_reply(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger,
@@ -376,7 +389,8 @@ void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
   ByteWriter plaintext(buffer);
   plaintext.write_u64(flow.window.get_highest());
   plaintext.write_bytes(frame);
-  send_plaintext(flow, flow.path, plaintext.get_written());
+  send_plaintext(flow, flow.path,
+                 append_overload_frame(flow, flow.path, buffer, plaintext.get_written().size()));
 }
 
 void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {

@@ -98,7 +98,9 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   }
   send_drops_.set_total(io.send_drop_count);
   for (std::size_t reason = 0; reason < drops_by_reason_.size(); ++reason) {
-    drops_by_reason_[reason]->set_total(worker.drop_counts[reason]);
+    const bool is_malformed = reason == static_cast<std::size_t>(DropReason::kMalformed);
+    drops_by_reason_[reason]->set_total(worker.drop_counts[reason] +
+                                        (is_malformed ? io.malformed_count : 0));
   }
 }
 

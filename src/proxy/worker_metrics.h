@@ -12,6 +12,7 @@ using InputDropCounts = std::array<std::uint64_t, kTrafficClassCount>;  // By Tr
 // What a worker's sockets and thread measure, as opposed to its state machine.
 struct WorkerIoStatistics {
   InputDropCounts drop_counts{};
+  std::uint64_t malformed_count = 0;  // Of the datagrams that the kernel has dropped for that.
   std::uint64_t send_drop_count = 0;
   std::size_t stream_count = 0;
   Duration cpu_time{};

@@ -41,6 +41,9 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
       trunks_(loop, context.trunk_hub, worker_index, make_trunk_callbacks()),
+      loop_(loop),
+      batch_task_(loop, [this] { finish_batch(); }),
+      queue_timer_(loop, [this] { batch_task_.schedule(); }),
       tick_timer_(loop, [this] { handle_tick(); }),
       load_timer_(loop, [this] { finish_deferred_loads(); }),
       sample_timer_(loop, [this] { sample_load(); }) {
@@ -143,6 +146,7 @@ PhoneSocketCallbacks WorkerRuntime::make_socket_callbacks() {
 DatagramHandler WorkerRuntime::make_datagram_handler() {
   return [this](MonotonicTime now, const PhonePath& source, ByteView datagram) {
     if (Worker* worker = lifecycle_.get_worker()) worker->handle_datagram(now, source, datagram);
+    batch_task_.schedule();
   };
 }
 
@@ -156,6 +160,7 @@ trunk::TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
     get_worker().handle_trunk_message(net::read_monotonic_time(), trunk_id, message);
+    batch_task_.schedule();
   };
   callbacks.on_close = [this](TrunkId trunk_id) {
     get_worker().handle_trunk_close(net::read_monotonic_time(), trunk_id);
@@ -169,6 +174,7 @@ void WorkerRuntime::handle_tick() {
   lifecycle_.handle_tick(net::read_monotonic_time(), context_.epoch.get_epoch());
   if (lifecycle_.get_worker() != nullptr) {
     if (!was_started) context_.trunk_connector.set_gateways(worker_index_, trunk_addresses_);
+    socket_.set_request_filter(get_worker().get_request_filter());
     finish_deferred_loads();
     get_worker().set_capacity(context_.capacity.get_capacity());
     if (hint_file_) hint_file_->flush_hints();
@@ -176,6 +182,17 @@ void WorkerRuntime::handle_tick() {
     publish_statistics();
   }
   state_ = lifecycle_.get_state();
+}
+
+void WorkerRuntime::finish_batch() {
+  // Enough to amortize the system calls of an iteration.
+  constexpr std::size_t kMaxServedPerBatch = 64;
+  if (lifecycle_.get_worker() == nullptr) return;
+  get_worker().finish_batch(net::read_monotonic_time(), kMaxServedPerBatch,
+                            socket_.read_message_delay());
+  if (!get_worker().has_queued_requests()) return;
+  loop_.report_backlog();
+  queue_timer_.start_after(0s);
 }
 
 void WorkerRuntime::read_drop_counts() {
@@ -193,6 +210,7 @@ void WorkerRuntime::finish_deferred_loads() {
 
 // The timer expires in the loop's next iteration, after the sockets have been read.
 void WorkerRuntime::schedule_deferred_loads() {
+  batch_task_.schedule();
   if (get_worker().has_deferred_loads() && !load_timer_.is_armed()) load_timer_.start_after(0s);
 }
 
@@ -226,6 +244,7 @@ void WorkerRuntime::publish_statistics() {
   metrics_.publish_statistics(
       statistics,
       {.drop_counts = drop_counts_,
+       .malformed_count = socket_.read_malformed_count(),
        .send_drop_count = socket_.get_send_drop_count() + streams_.get_send_drop_count(),
        .stream_count = streams_.get_stream_count(),
        .cpu_time = read_thread_cpu_time(),

@@ -52,6 +52,7 @@ class WorkerRuntime final : private WorkerOutput {
  private:
   void send_datagram(const PhonePath& path, ByteView datagram) override;
   void confirm_stream(const SocketAddress& peer, std::string_view identity) override;
+  void reject_stream(const SocketAddress& peer) override { streams_.reject_stream(peer); }
   void report_flow_end(const Flow& flow, std::string_view cause) override;
   void read_record(const FlowId& flow_id) override;
   Epoch acquire_epoch() override;
@@ -65,6 +66,7 @@ class WorkerRuntime final : private WorkerOutput {
   DatagramHandler make_datagram_handler();
   trunk::TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
+  void finish_batch();
   void read_drop_counts();
   void finish_deferred_loads();
   void schedule_deferred_loads();
@@ -85,6 +87,9 @@ class WorkerRuntime final : private WorkerOutput {
   trunk::WorkerTrunks trunks_;
   std::optional<HintFile> hint_file_;
   std::shared_ptr<const RoutePlanner> published_route_planner_;
+  net::EventLoop& loop_;
+  net::DeferredTask batch_task_;
+  net::Timer queue_timer_;
   net::Timer tick_timer_;
   net::Timer load_timer_;
   net::Timer sample_timer_;

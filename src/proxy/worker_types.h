@@ -59,6 +59,8 @@ class WorkerOutput : public TrunkOutput, public HintStorage {
   virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
   // A fresh, authentic datagram of `identity` arrived on the TCP stream from `peer`.
   virtual void confirm_stream(const SocketAddress& /*peer*/, std::string_view /*identity*/) {}
+  // Closes the TCP stream from `peer`, once what has been sent on it is under way.
+  virtual void reject_stream(const SocketAddress& /*peer*/) {}
   // `flow`, which received its endpoint's messages, no longer does. For diagnostics.
   virtual void report_flow_end(const Flow& /*flow*/, std::string_view /*cause*/) {}
   // Must lead to one call of handle_record() or handle_read_failure().

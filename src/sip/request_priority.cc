@@ -1,5 +1,6 @@
 #include "sip/request_priority.h"
 
+#include "sip/proxied_message.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
@@ -34,6 +35,19 @@ MessagePriority get_message_priority(const Message& message) {
     return MessagePriority::kNormal;
   }
   return message.method == "INVITE" ? MessagePriority::kNewCall : MessagePriority::kNewRequest;
+}
+
+MessagePriority get_downlink_priority(const Message& message) {
+  static const std::string kTokenParameter = fmt::format(";{}=", kViaTokenParameter);
+  const MessagePriority priority = get_message_priority(message);
+  if (priority != MessagePriority::kNewCall) return priority;
+  // The top Via is the core's, or this gateway's own.
+  const auto is_phone_via = [&](const Header& header) {
+    return header.type == HeaderType::kVia &&
+           header.value.find(kTokenParameter) != std::string_view::npos &&
+           header.value.data() != message.get_value(HeaderType::kVia).data();
+  };
+  return std::ranges::any_of(message.headers, is_phone_via) ? MessagePriority::kNormal : priority;
 }
 
 std::optional<MessagePriority> RefusableRequests::select_priority(MonotonicTime now,

@@ -24,6 +24,9 @@ bool is_emergency_call(const Message& message);
 bool has_emergency_recipient(const Message& message);
 // Only a request that starts something new, other than an emergency call, has a lower priority.
 MessagePriority get_message_priority(const Message& message);
+// The same for a message of the core. A phone's call passes the edge again on its way to the
+// callee. Refusing it then would waste the work of the first pass, and add a call to voicemail.
+MessagePriority get_downlink_priority(const Message& message);
 
 // Selects the priority of a phone's messages, and answers a request of which the proxies have
 // refused every copy. No copy of that request is sent later, so the response is true (P5). It

@@ -2,6 +2,8 @@
 
 #include <absl/hash/hash.h>
 
+#include "sip/request_priority.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -45,9 +47,9 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
 
   send->second.fails_fast =
       is_initial_invite(message) || (awaits_response && is_in_dialog(message));
-  if (!output_.send_on_flow({key, std::move(content),
-                             method == "INVITE" ? kInviteSendTimeout : timing::kSendTimeout,
-                             send->second.fails_fast, awaits_flow})) {
+  if (!output_.send_on_flow(
+          {key, std::move(content), method == "INVITE" ? kInviteSendTimeout : timing::kSendTimeout,
+           send->second.fails_fast, awaits_flow, get_downlink_priority(message)})) {
     sends_.erase(send);
   }
 }

@@ -18,10 +18,11 @@ inline constexpr Duration kInviteSendTimeout = timing::kMaxTakeoverDelay + 1s;
 struct FlowMessage {
   TransactionKey key;  // For complete_send(). key.endpoint selects the flow.
   Bytes content;
-  // An agent ignores these three.
+  // An agent ignores these four.
   Duration timeout = timing::kSendTimeout;
   bool fails_fast = false;   // The core would rather try another gateway than wait for this one.
   bool awaits_flow = false;  // As in SendOptions.
+  MessagePriority priority{};
 };
 
 class FlowOutput {

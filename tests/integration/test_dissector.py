@@ -61,7 +61,7 @@ def test_datagram_of_a_resumed_flow_has_its_client_epoch(tmp_path):
 
 
 def test_uplink_datagram_of_each_class_starts_a_conversation(tmp_path):
-    for first_byte in ("10", "12", "14", "16"):
+    for first_byte in ("10", "12", "14", "16", "40", "7f"):
         path = write_capture(tmp_path, "-u", [f"I{first_byte}{VECTORS['keepalive_datagram'][2:]}"])
         assert dissect_capture(path, "sigedge", "sigedge.direction", "sigedge.traffic_class") == [
             ("0x10", f"0x{first_byte}")

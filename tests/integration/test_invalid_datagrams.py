@@ -13,6 +13,8 @@ from harness.takeover import count_handshakes, find_serving_proxy
 from harness.waiting import wait_until
 
 FLOW_ID_END = 17
+SEQUENCE_UPPER_HALF = range(29, 33)  # A proxy's kernel drops an uplink datagram unless it is 0.
+DOWNLINK_TYPE = 0x11
 MIN_DATAGRAM_SIZE = 37 + 16  # The header and the tag.
 BATCH_SIZE = 50  # Fits a default socket buffer.
 
@@ -31,12 +33,20 @@ def make_invalid_variants(datagram):
         return datagram[:index] + bytes([datagram[index] ^ 1]) + datagram[index + 1:]
 
     def randomize_from(index):
-        return datagram[:index] + os.urandom(len(datagram) - index)
+        return bytes(
+            byte if offset < index or offset in SEQUENCE_UPPER_HALF else os.urandom(1)[0]
+            for offset, byte in enumerate(datagram)
+        )
+
+    def get_flip_reason(index):
+        is_malformed = datagram[0] != DOWNLINK_TYPE and index in SEQUENCE_UPPER_HALF
+        return "malformed" if is_malformed else "authentication"
 
     return [
-        (flip_bit(0), "malformed"),
+        (flip_bit(0), "authentication" if datagram[0] & 0x40 else "malformed"),  # Another label.
+        (b"\x20" + datagram[1:], "malformed"),
         *((flip_bit(index), "invalid_flow_id") for index in range(1, FLOW_ID_END)),
-        *((flip_bit(index), "authentication") for index in range(FLOW_ID_END, len(datagram))),
+        *((flip_bit(index), get_flip_reason(index)) for index in range(FLOW_ID_END, len(datagram))),
         *((datagram[:size], "malformed") for size in range(MIN_DATAGRAM_SIZE)),
         *((datagram[:size], "authentication") for size in (MIN_DATAGRAM_SIZE + 1, 200, -1)),
         (datagram + b"\0", "authentication"),
@@ -76,7 +86,7 @@ def test_invalid_datagrams_are_dropped_at_every_proxy_and_at_the_phone(start_clu
         complete_transaction(core, phone, binding.make_request(core))
         # Keepalives and acknowledgements are smaller, and MTU probes are larger.
         fragments = [item for item in capture.read_datagrams() if 300 < len(item.payload) < 1200]
-        downlink = next(item for item in fragments if item.payload[0] == 0x11)
+        downlink = next(item for item in fragments if item.payload[0] == DOWNLINK_TYPE)
         uplink = next(item for item in fragments if item.destination == downlink.source)
         (accepting_proxy,) = (
             proxy for proxy in cluster.proxies if proxy.address == uplink.destination

@@ -8,6 +8,8 @@ namespace {
 // The size of each buffer, as the time in which a worker could read it without replying.
 constexpr Duration kMessageBufferTime = 750ms;
 constexpr Duration kControlBufferTime = 50ms;
+// A simulated worker reads only a few packets in a period of its SocketQueueLimit.
+constexpr std::size_t kMinQueueLength = 8;
 
 // While all queues have a backlog. One batch of loads would take a simulated worker a second, so
 // new routes wait for spare capacity here.
@@ -23,7 +25,7 @@ TrafficClass select_queue_to_read(std::size_t turn_number) {
 WorkerSockets::WorkerSockets(World& world, Host& host) : world_(world), host_(host) {
   for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
     const auto queue = static_cast<TrafficClass>(index);
-    sockets_.emplace(queue, Socket{proxy::QueueDelayLimiter(queue)});
+    sockets_.emplace(queue, Socket{proxy::SocketQueueLimit(queue)});
   }
 }
 
@@ -34,7 +36,10 @@ void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) 
       is_udp ? get_traffic_class(packet.datagram->bytes) : TrafficClass::kOrdinary;
   const Duration buffer_time =
       queue == TrafficClass::kOrdinary ? kMessageBufferTime : kControlBufferTime;
-  if (is_udp && sockets_.at(queue).packets.size() * capacity_.get_service_time() > buffer_time) {
+  const Socket& socket = sockets_.at(queue);
+  if (is_udp && (socket.packets.size() * capacity_.get_service_time() > buffer_time ||
+                 socket.packets.size() > std::max(socket.limit.get_max_size(), kMinQueueLength) ||
+                 !worker.get_request_filter().passes(packet.datagram->bytes))) {
     worker.record_drop(queue);
     world_.count_event("datagram dropped by a full socket");
     return world_.trace_packet("socket is full", packet);
@@ -44,56 +49,51 @@ void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) 
   read_queues();
 }
 
-// Only frames for phones wait. A gateway drops them when its queue is full.
 void WorkerSockets::receive_trunk_message(proxy::Worker& worker, TrunkId trunk_id,
                                           ByteView message) {
-  if (queued_count_ == 0 || find_relayed_frame(*decode_trunk_message(message)) == nullptr) {
-    worker.handle_trunk_message(host_.read_clock(), trunk_id, message);
-  } else if (trunk_frames_.size() * capacity_.get_service_time() <= kMessageBufferTime) {
-    trunk_frames_.emplace_back(trunk_id, copy_bytes(message));
-  }
+  worker_ = &worker;
+  worker.handle_trunk_message(host_.read_clock(), trunk_id, message);
+  read_queues();
 }
 
-void WorkerSockets::read_trunk_frame() {
-  const auto [trunk_id, message] = std::move(trunk_frames_.front());
-  trunk_frames_.pop_front();
-  worker_->handle_trunk_message(host_.read_clock(), trunk_id, message);
+void WorkerSockets::handle_tick(proxy::Worker& worker) {
+  worker_ = &worker;
+  read_queues();
 }
 
-void WorkerSockets::discard_stale_packets() {
-  for (auto& [queue, socket] : sockets_) {
-    if (!socket.delay_limiter.should_discard(host_.read_clock())) continue;
-    worker_->record_drop(queue);
-    queued_count_ -= std::erase_if(socket.packets, [this](const Packet& packet) {
-      if (packet.path.transport == Transport::kTcp) return false;
-      world_.count_event("datagram discarded from a standing queue");
-      world_.trace_packet("discarded", packet);
-      return true;
-    });
-  }
+// A batch is one packet and one fragment of a new request.
+void WorkerSockets::serve_requests() {
+  const bool has_time = capacity_.get_wait_time(world_.scheduler.get_time()) == 0s;
+  const Socket& socket = sockets_.at(TrafficClass::kOrdinary);
+  worker_->finish_batch(host_.read_clock(), has_time ? 1 : 0,
+                        socket.limit.predict_delay(socket.packets.size()));
 }
 
 void WorkerSockets::read_queues() {
-  discard_stale_packets();
   const Duration now = world_.scheduler.get_time();
-  while (queued_count_ > 0 && capacity_.get_wait_time(now) == 0s) {
-    std::deque<Packet>& packets = sockets_.at(select_queue_to_read(turn_number_++)).packets;
-    if (packets.empty()) continue;
-    const Packet packet = std::move(packets.front());
-    packets.pop_front();
+  const auto has_work = [&] { return queued_count_ > 0 || worker_->has_queued_requests(); };
+  while (has_work() && capacity_.get_wait_time(now) == 0s) {
+    Socket& socket = sockets_.at(select_queue_to_read(turn_number_++));
+    if (socket.packets.empty() && queued_count_ > 0) continue;
+    serve_requests();
+    if (socket.packets.empty()) continue;
+    const Packet packet = std::move(socket.packets.front());
+    socket.packets.pop_front();
+    ++socket.read_count;
     --queued_count_;
     capacity_.add_packet(now);
     worker_->handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
-    if (!trunk_frames_.empty()) read_trunk_frame();
   }
-  while (queued_count_ == 0 && !trunk_frames_.empty()) read_trunk_frame();
   for (auto& [queue, socket] : sockets_) {
-    socket.delay_limiter.record_read(host_.read_clock(), socket.packets.size());
+    socket.limit.record_read(host_.read_clock(), std::exchange(socket.read_count, 0),
+                             !socket.packets.empty());
     worker_->set_backlog(host_.read_clock(), queue, !socket.packets.empty());
   }
-  if (queued_count_ > 0)
+  serve_requests();
+  if (has_work()) {
     timer_.set_deadline(host_.read_clock() +
                         std::min(capacity_.get_wait_time(now), proxy::Worker::kTickInterval));
+  }
 }
 
 }  // namespace sigedge::simulator

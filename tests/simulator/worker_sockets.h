@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "proxy/queue_delay_limiter.h"
+#include "proxy/socket_queue_limit.h"
 #include "proxy/worker.h"
 #include "simulator/packet.h"
 
@@ -19,25 +19,25 @@ class WorkerSockets {
   // `worker` must be the same in every call.
   void receive_packet(proxy::Worker& worker, const Packet& packet);
   void receive_trunk_message(proxy::Worker& worker, TrunkId trunk_id, ByteView message);
+  void handle_tick(proxy::Worker& worker);
   // Each datagram that the worker receives or sends counts as one packet.
   Capacity& get_capacity() { return capacity_; }
 
  private:
   struct Socket {
-    proxy::QueueDelayLimiter delay_limiter;
+    proxy::SocketQueueLimit limit;
     std::deque<Packet> packets;
+    std::size_t read_count = 0;  // Since the limit was told.
   };
 
   void read_queues();
-  void discard_stale_packets();
-  void read_trunk_frame();
+  void serve_requests();
 
   World& world_;
   Host& host_;
   proxy::Worker* worker_ = nullptr;
   Capacity capacity_;
   std::map<TrafficClass, Socket> sockets_;
-  std::deque<std::pair<TrunkId, Bytes>> trunk_frames_;
   std::size_t queued_count_ = 0;
   std::size_t turn_number_ = 0;
   DeadlineTimer timer_{host_, [this] { read_queues(); }};

@@ -41,6 +41,7 @@ void WorkerThread::handle_tick(Epoch process_epoch) {
   is_sending_unprompted_ = false;
   if (lifecycle_.get_worker() == nullptr) return;
   get_worker().finish_deferred_loads(host_.read_clock());
+  sockets_.handle_tick(get_worker());
 
   for (const auto& [address, gateway_name] : trunk_addresses_) {
     if (!trunks_.contains(address)) add_trunk(address);

@@ -68,6 +68,9 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     check_rejection(late.mapped());
     measure_delay(late.mapped());
     --get_bin(late.mapped()).undelivered_count;
+    if (late.mapped().message.direction == Direction::kUplink) {
+      --get_bin(late.mapped()).uplink_undelivered_count;
+    }
     ++record_.counters[Counter::kMessagesDelivered];
   } else if (const std::size_t age = first_index_ - index; age <= retired_summaries_.size()) {
     CopySummary& summary = retired_summaries_[retired_summaries_.size() - age];
@@ -283,9 +286,12 @@ TimeBin& MessageLedger::get_bin(const Entry& entry) {
 
 void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
+  const int uplink_count = message.direction == Direction::kUplink ? 1 : 0;
   ++get_bin(entry).sent_count;
+  get_bin(entry).uplink_sent_count += uplink_count;
   if (entry.delivered_at == kNever) {
     ++get_bin(entry).undelivered_count;
+    get_bin(entry).uplink_undelivered_count += uplink_count;
     get_bin(entry).refusal_delay.add_value(
         std::min(entry.rejected_at - message.scheduled_at, kRetention), kTimeSeriesPrecisionBits);
   }

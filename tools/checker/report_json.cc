@@ -154,6 +154,8 @@ Json make_time_series(const RunRecord& record) {
     Json point = {{"start_s", index * to_seconds(record.bin_width)},
                   {"messages_sent", bin.sent_count},
                   {"messages_undelivered", bin.undelivered_count},
+                  {"uplink_messages_sent", bin.uplink_sent_count},
+                  {"uplink_messages_undelivered", bin.uplink_undelivered_count},
                   {"handshakes_established", bin.established_count},
                   {"handshakes_refused", bin.refused_count},
                   {"uplink_datagrams", bin.datagram_counts[Direction::kUplink]},

@@ -37,6 +37,8 @@ void ExemptMessages::merge_from(const ExemptMessages& other) {
 void TimeBin::merge_from(const TimeBin& other) {
   sent_count += other.sent_count;
   undelivered_count += other.undelivered_count;
+  uplink_sent_count += other.uplink_sent_count;
+  uplink_undelivered_count += other.uplink_undelivered_count;
   established_count += other.established_count;
   refused_count += other.refused_count;
   fallback_stream_count += other.fallback_stream_count;

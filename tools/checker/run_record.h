@@ -113,6 +113,8 @@ inline constexpr int kTimeSeriesPrecisionBits = 4;
 struct TimeBin {
   std::uint64_t sent_count = 0;
   std::uint64_t undelivered_count = 0;
+  std::uint64_t uplink_sent_count = 0;  // These two are parts of the first two.
+  std::uint64_t uplink_undelivered_count = 0;
   std::uint64_t established_count = 0;
   std::uint64_t refused_count = 0;
   std::uint64_t fallback_stream_count = 0;   // TCP connections that phones opened for datagrams.

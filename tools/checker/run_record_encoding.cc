@@ -77,9 +77,10 @@ SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, PacketCounts, control_count, mess
                            demand_count)
 // Records of release 0.2.0 lack some fields of TimeBin and ResourceBin.
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, TimeBin, sent_count, undelivered_count,
-                           established_count, refused_count, fallback_stream_count,
-                           abandoned_stream_count, overflow_count, datagram_counts, added_delay,
-                           refusal_delay, generator_lag, routes)
+                           uplink_sent_count, uplink_undelivered_count, established_count,
+                           refused_count, fallback_stream_count, abandoned_stream_count,
+                           overflow_count, datagram_counts, added_delay, refusal_delay,
+                           generator_lag, routes)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, TakeoverSamples, delays, undelivered_counts,
                            repair_times, third_route_times, unrepaired_count)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, ExemptMessages, message_count, phone_count,

@@ -247,6 +247,17 @@ double measure_datagram_rate(const RunRecord& record, RunTime start, RunTime end
   return absl::c_accumulate(total.datagram_counts.values, 0.0) / to_seconds(width);
 }
 
+// Returns the lower of the directions' delivered fractions, divided by the higher.
+double compare_directions(const TimeBin& bin) {
+  const auto compute_fraction = [](double undelivered_count, double sent_count) {
+    return 1 - undelivered_count / std::max(sent_count, 1.0);
+  };
+  const double uplink = compute_fraction(bin.uplink_undelivered_count, bin.uplink_sent_count);
+  const double downlink = compute_fraction(bin.undelivered_count - bin.uplink_undelivered_count,
+                                           bin.sent_count - bin.uplink_sent_count);
+  return uplink == downlink ? 1 : std::min(uplink, downlink) / std::max(uplink, downlink);
+}
+
 void check_window(const WindowExpectations& window, const std::vector<EventSummary>& events,
                   RunRecord& record) {
   const auto describe = [&](std::string_view quantity) {
@@ -265,6 +276,11 @@ void check_window(const WindowExpectations& window, const std::vector<EventSumma
   check_value(record, "window.min_delivered_per_s", describe("the rate of delivered messages"),
               (total.sent_count - total.undelivered_count) / to_seconds(width),
               window.min_delivered_per_s);
+  check_value(record, "window.min_direction_percent",
+              describe("one direction's delivered part, in percent of the other's,"),
+              100 * compare_directions(total), window.min_direction_percent);
+  check_value(record, "window.max_fallback_streams", describe("the count"),
+              total.fallback_stream_count, window.max_fallback_streams);
   check_value(record, "window.min_handshakes_per_s", describe("the rate of established flows"),
               total.established_count / to_seconds(width), window.min_handshakes_per_s);
   const double normal_rate = measure_datagram_rate(

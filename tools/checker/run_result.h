@@ -19,6 +19,8 @@ struct WindowExpectations {
   std::optional<Duration> max_takeover_p999;  // Of each proxy failure that starts in the window.
   std::optional<Duration> max_refusal_delay_p99;
   std::optional<double> min_delivered_per_s;
+  std::optional<double> min_direction_percent;
+  std::optional<std::uint64_t> max_fallback_streams;
   std::optional<double> min_handshakes_per_s;
   std::optional<double> max_datagram_increase_percent;  // Over the rate before the first event.
 };

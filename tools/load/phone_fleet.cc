@@ -357,8 +357,9 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
   }
   if (entry && outcome == SendOutcome::kAcknowledged) {
     state_.messages.record_acknowledgement(entry.mapped(), now_ - state_.origin);
-  } else if (entry && outcome == SendOutcome::kRefused) {
-    state_.messages.record_rejection(entry.mapped(), now_ - state_.origin, /*is_not_sent=*/true);
+  } else if (entry) {
+    state_.messages.record_rejection(entry.mapped(), now_ - state_.origin,
+                                     /*is_not_sent=*/outcome == SendOutcome::kRefused);
   }
 }
 

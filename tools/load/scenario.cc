@@ -144,6 +144,8 @@ std::vector<checker::WindowExpectations> read_windows(const ConfigValue& value,
         .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
         .max_refusal_delay_p99 = read_optional_duration(table["max_refusal_delay_p99_ms"]),
         .min_delivered_per_s = read_optional_number(table["min_delivered_per_s"]),
+        .min_direction_percent = read_optional_number(table["min_direction_percent"]),
+        .max_fallback_streams = read_optional_count(table["max_fallback_streams"]),
         .min_handshakes_per_s = read_optional_number(table["min_handshakes_per_s"]),
         .max_datagram_increase_percent =
             read_optional_number(table["max_datagram_increase_percent"]),

@@ -14,7 +14,7 @@ from promise_audit.call_record import (
 )
 from promise_audit.checks import check_exits
 from promise_audit.network_record import (
-    MTU_PROBE_SIZE, ORDINARY_UPLINK_TYPE, AccessChange, AccessRecord, NetworkRecord,
+    MTU_PROBE_SIZE, AccessChange, AccessRecord, NetworkRecord,
 )
 from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
 from promise_audit.route_checks import (
@@ -128,7 +128,7 @@ def list_control_times(link: AccessRecord) -> list[float]:
         is_fragment &= size > UPLINK_ACK_SIZE
         is_fragment |= MIN_SIP_FRAGMENT_SIZE <= size < MTU_PROBE_SIZE
         previous_sizes[packet.proxy_ip] = size
-        if packet.type != ORDINARY_UPLINK_TYPE or not (is_fragment or size == UPLINK_ACK_SIZE):
+        if not packet.is_ordinary or not (is_fragment or size == UPLINK_ACK_SIZE):
             times.append(packet.time)
     return sorted(times)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from promise_audit.call_record import CallRecord
 
 ORDINARY_UPLINK_TYPE = 0x10
+REQUEST_LABELS = range(0x40, 0x80)
 CLOSE_SIZE = 56
 MTU_PROBE_SIZE = 1200
 
@@ -24,6 +25,10 @@ class Packet(NamedTuple):
     is_dropped: bool  # TCP retransmits, so this is false for it.
     type: int = ORDINARY_UPLINK_TYPE
     epoch: str = ""
+
+    @property
+    def is_ordinary(self):
+        return self.type == ORDINARY_UPLINK_TYPE or self.type in REQUEST_LABELS
 
 
 @dataclass

@@ -217,6 +217,7 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
       Bytes datagram(random.select_element(sizes), shard);
       datagram.front() =
           static_cast<std::uint8_t>(Direction::kUplink) + 2 * random.generate_index(2);
+      std::fill_n(&datagram[kDatagramHeaderSize - 8], 4, 0);  // A valid sequence number.
       datagram.back() = count;
       sender.queue_datagram(0, datagram);
       const std::size_t first_index =

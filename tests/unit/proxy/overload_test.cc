@@ -72,6 +72,9 @@ class WorkerOverloadTest : public WorkerTest {
     }
     worker_->set_backlog(now_, queue, false);
   }
+  void reject_stream(const SocketAddress& peer) override { rejected_streams_.push_back(peer); }
+
+  std::vector<SocketAddress> rejected_streams_;
 };
 
 TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
@@ -93,10 +96,14 @@ TEST_F(WorkerOverloadTest, CongestedLinkCostsNoFlowAndMovesNoneToTcp) {
   }
   EXPECT_EQ(worker_->get_statistics().flow_count, 1);
   send_from_phone(seal_frame(KeepaliveFrame{}), tcp_path);
-  EXPECT_TRUE(replies_.empty());
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_TRUE(replies_[0].get_frame<OverloadFrame>());
+  EXPECT_FALSE(replies_[0].get_frame<PathChallengeFrame>());
+  EXPECT_THAT(rejected_streams_, testing::ElementsAre(tcp_path.address));
   advance_time(10s);
   send_from_phone(seal_frame(KeepaliveFrame{}), tcp_path);
-  EXPECT_EQ(replies_.at(0).path, tcp_path);
+  EXPECT_EQ(replies_.at(1).path, tcp_path);
+  EXPECT_TRUE(replies_.at(1).get_frame<PathChallengeFrame>());
 }
 
 TEST_F(WorkerOverloadTest, SilenceOfAllPhonesExtendsIdleTimeout) {
@@ -119,42 +126,6 @@ TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopiesFromGateways) {
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 34);
   EXPECT_TRUE(replies_.empty());
-}
-
-TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
-  QueueDelayLimiter limiter(kOrdinary);
-  MonotonicTime now{1h};
-  // Returns for how many milliseconds of backlog the decision stays the same.
-  const auto measure_phase = [&] {
-    const MonotonicTime start = now;
-    for (const bool discards = limiter.should_discard(now); limiter.should_discard(now) == discards;
-         now += 1ms) {
-      limiter.record_read(now, /*queue_length=*/1);
-    }
-    return (now - start) / 1ms;
-  };
-  EXPECT_EQ(measure_phase(), 1500);
-  EXPECT_EQ(measure_phase(), 1501);  // It discards, but the socket never empties.
-  EXPECT_EQ(measure_phase(), 99);
-  limiter.record_read(now, /*queue_length=*/0);
-  EXPECT_EQ(measure_phase(), 100);
-  limiter.record_read(now, /*queue_length=*/0);
-  now += 2s;
-  EXPECT_EQ(measure_phase(), 1500);
-}
-
-TEST(QueueDelayLimiterTest, DiscardsKeepalivesOnlyIfTheyWaitTooLong) {
-  const auto causes_discard = [](Duration batch_time, std::size_t queue_length) {
-    QueueDelayLimiter limiter(kKeepalive);
-    for (MonotonicTime now{1h}; now < MonotonicTime(1h + 5s); now += batch_time) {
-      if (limiter.should_discard(now)) return true;
-      limiter.record_read(now, queue_length, /*datagram_count=*/64);
-    }
-    return false;
-  };
-  EXPECT_FALSE(causes_discard(1ms, 11'000));
-  EXPECT_FALSE(causes_discard(10ms, 2000));
-  EXPECT_TRUE(causes_discard(10ms, 3000));
 }
 
 class PhoneSocketTest : public testing::Test {
@@ -215,15 +186,6 @@ TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
   send_datagrams(400, kKeepalive);
   ASSERT_TRUE(receive_all_datagrams());
   EXPECT_LE(std::ranges::count(std::span(classes_).first(400), kNewRoute), 64);
-}
-
-TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
-  batch_delay_ = QueueDelayLimiter::kMaxControlDelay / 2;
-  send_datagrams(200, kKeepalive);
-  send_datagrams(130, kOrdinary);
-  ASSERT_TRUE(receive_all_datagrams());
-  EXPECT_EQ(std::ranges::count(classes_, kKeepalive), 64);
-  EXPECT_EQ(std::ranges::count(classes_, kOrdinary), 130);
 }
 
 }  // namespace
