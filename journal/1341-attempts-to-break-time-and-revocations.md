@@ -23,6 +23,16 @@ The count does not reveal that every node's batch of one bucket was replaced by 
 
 `--expires` with a mistyped past date ends the entry at the next command. Lists of expired certificates are legitimate, so that stays.
 
+## The simulator's idle phones
+
+The profile `control` left an idle phone unreachable for over 60 s in about one of 10,000 seeds. The five that were traced had three causes:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3 | The flow was dated 7 h ahead. After the correction, a restarted proxy expanded its creation slot wrongly, and took the ID for a forgery. A store's clock in the wrong time zone would do that to the whole fleet. | The slot is exact up to 12 h ahead instead of 2. Its 16 bits cover 36.4 h, and a flow lasts at most 24. |
+| 1 | A phone with one route followed a step back only once its replies had been behind for an interval. Rounds are 98% of an interval apart, so that took three of them, and the phone rejected every message meanwhile. | 7/8 of an interval suffices. |
+| 1 | The flow was dated 7 h behind, so the correction expired it. | None. Proxies are silent for an expired flow, and its phone waits as after a lost record. |
+
 ## The rows that stay in the README
 
 Each proof ([1101](1101-two-partition-map-rows.md), [1121](1121-when-revocations-are-current.md), [1146](1146-four-registrar-limits.md)) was checked for an input that differs between its two histories. None was found.

@@ -41,6 +41,8 @@ Three alternating runs each, from the lowest to the highest. The old code satura
 
 One worker also kept up with 153,000 reads and 20,000 writes a second on each of three stores, with 4.2 to 4.9 cores in all against 5.3.
 
+With real proxies and handshakes on the same six CPUs, 30,000 phones connected in 9.2 and 9.3 s instead of 10.8 and 10.9. On separate machines, each of three stores received 7,500 packets a second and sent 5,600 while 4.5 million phones connected.
+
 **Cost.** Above 50 writes a second, a handshake takes 5 to 9 ms longer at the median, and up to 20. Above 125 reads a second on one worker, a read waits up to 8 ms.
 
 ## What stands in the way

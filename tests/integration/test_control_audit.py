@@ -196,7 +196,8 @@ def test_wrong_clocks_of_a_minority_change_nothing(start_cluster, tmp_path, seed
             injector.start_node(node)
         injector.inject_fault()
         time.sleep(generator.choice([0.1, 1, 3]))
-        for store in filter(lambda node: node.is_ready(), injector.list_active_nodes(cluster.stores)):
+        stores = injector.list_active_nodes(cluster.stores)
+        for store in filter(lambda node: node.is_ready(), stores):
             offset_s = store.get_metric("sigedge_store_clock_offset_seconds")
             print(f"  {store}: cluster time is off by {offset_s + errors_s[store]:.1f} s")
             assert offset_s + errors_s[store] == pytest.approx(0, abs=3)
