@@ -124,6 +124,10 @@ SESSION_METHOD(void, notifyNetworkChange)(JNIEnv* env, jclass type, jlong handle
   sigedge_session_notify_network_change(to_session(handle), now);
 }
 
+SESSION_METHOD(void, notifySleep)(JNIEnv* env, jclass type, jlong handle, jlong now) {
+  sigedge_session_notify_sleep(to_session(handle), now);
+}
+
 SESSION_METHOD(void, notifyWake)(JNIEnv* env, jclass type, jlong handle, jlong now) {
   sigedge_session_notify_wake(to_session(handle), now);
 }

@@ -84,7 +84,8 @@ typedef struct sigedge_config {
 typedef enum sigedge_state {
   SIGEDGE_STATE_CONNECTING = 0, /* There is no flow yet, or no proxy has answered on it yet. */
   SIGEDGE_STATE_CONNECTED = 1,
-  SIGEDGE_STATE_INTERRUPTED = 2 /* No proxy answers now. The client keeps trying. */
+  SIGEDGE_STATE_INTERRUPTED = 2, /* No proxy answers now. The client keeps trying. */
+  SIGEDGE_STATE_ASLEEP = 3       /* After sigedge_notify_sleep(). */
 } sigedge_state;
 
 typedef enum sigedge_transport {
@@ -246,6 +247,11 @@ SIGEDGE_API void sigedge_set_receive_paused(sigedge_client* client, bool is_paus
  * local address, and a resume, by itself. */
 SIGEDGE_API void sigedge_notify_network_change(sigedge_client* client);
 
+/* Call before the application is suspended, once its sends have completed, and process the client
+ * once more. It tells the proxies, so that the core wakes the application by push. The client then
+ * sends and receives nothing until sigedge_notify_wake() or sigedge_send(), and keeps its flow. */
+SIGEDGE_API void sigedge_notify_sleep(sigedge_client* client);
+
 /* Call when the device or the application resumes, to reopen NAT mappings at once. */
 SIGEDGE_API void sigedge_notify_wake(sigedge_client* client);
 
@@ -321,6 +327,7 @@ SIGEDGE_API bool sigedge_session_resume(sigedge_session* session, int64_t now_us
                                         size_t size, char* error, size_t error_size);
 SIGEDGE_API void sigedge_session_set_receive_paused(sigedge_session* session, bool is_paused);
 SIGEDGE_API void sigedge_session_notify_network_change(sigedge_session* session, int64_t now_us);
+SIGEDGE_API void sigedge_session_notify_sleep(sigedge_session* session, int64_t now_us);
 SIGEDGE_API void sigedge_session_notify_wake(sigedge_session* session, int64_t now_us);
 SIGEDGE_API bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,
                                                  const sigedge_config* config, char* error,

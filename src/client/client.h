@@ -62,7 +62,7 @@ class Client final : private SenderLink {
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
-  // Tells the proxies to release the flow. The Client must not be used afterwards.
+  // Tells the proxies to release the flow. Only handle_network_change() resumes its use.
   void close_flow(MonotonicTime now);
 
   // For a caller with millions of clients. Calling these in successive passes over a batch of

@@ -99,6 +99,7 @@ enum class Connectivity : std::uint8_t {
   kConnecting,   // There is no flow yet, or no route of it has answered yet.
   kConnected,    // A proxy with a live trunk has validated this phone's address.
   kInterrupted,  // The flow has worked, but no route answers now.
+  kAsleep,       // Only of a Session, after handle_sleep().
 };
 
 struct RouteStatus {

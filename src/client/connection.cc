@@ -37,7 +37,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
                                                                reason.message);
                                 }}),
         monitor_(loop, {.on_source_change = [this] { handle_network_change(); },
-                        .on_resume = [this] { session_.handle_wake(start_input()); }}),
+                        .on_resume = [this] { session_.handle_resume(start_input()); }}),
         timer_(loop, [this] { session_.handle_timeout(start_input()); }),
         resolution_timer_(loop, [this] { poll_resolver(); }),
         flush_task_(loop, [this] { flush_events(); }),
@@ -235,6 +235,8 @@ void Connection::set_receive_paused(bool is_paused) {
 }
 
 void Connection::handle_network_change() { state_->handle_network_change(); }
+
+void Connection::handle_sleep() { state_->session_.handle_sleep(state_->start_input()); }
 
 void Connection::handle_wake() { state_->session_.handle_wake(state_->start_input()); }
 

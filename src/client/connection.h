@@ -67,7 +67,8 @@ class Connection {
 
   // Call after the local address changed: replaces all sockets and contacts the routes at once.
   void handle_network_change();
-  // Call after the device resumed from suspend, when its NAT mappings may have expired.
+  // See Session::handle_sleep() and handle_wake().
+  void handle_sleep();
   void handle_wake();
   // See Session::set_credentials(), complete_signature() and provide_token().
   Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context,

@@ -70,6 +70,7 @@ Bytes Session::save_flow(const DeviceTime& now) const {
 }
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
+  if (is_asleep_) handle_wake(now);
   now_ = now;
   sip::Message parsed = sip::parse_message(to_string_view(message));
   if (parsed.is_valid() && private_calls_.record_sent_message(parsed) != nullptr &&
@@ -105,7 +106,7 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
 
 void Session::handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version) {
   now_ = now;
-  receive_datagram(datagram, {Transport::kUdp, ip_version});
+  if (!is_asleep_) receive_datagram(datagram, {Transport::kUdp, ip_version});
 }
 
 void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView data) {
@@ -141,6 +142,7 @@ void Session::count_unsent_datagram() {
 }
 
 void Session::handle_timeout(MonotonicTime now) {
+  if (is_asleep_) return;
   const bool was_suspended = now - kMinSuspendTime > std::max(get_next_deadline(), now_);
   now_ = now;
   if (get_handshake_deadline() <= now) finish_handshake(handshake_->state.make_timeout_failure());
@@ -177,6 +179,7 @@ void Session::handle_timeout(MonotonicTime now) {
 }
 
 MonotonicTime Session::get_next_deadline() const {
+  if (is_asleep_) return kNoDeadline;
   MonotonicTime deadline =
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
                 request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
@@ -192,13 +195,37 @@ void Session::handle_network_change(MonotonicTime now) {
   close_streams_unused_since(now);
   cancel_handshake(now);
   options_.nat64_prefix.reset();
-  handle_wake(now);
+  handle_resume(now);
   driver_events_.emplace_back(ResolveNames{});
 }
 
-void Session::handle_wake(MonotonicTime now) {
+void Session::handle_resume(MonotonicTime now) {
   now_ = now;
-  client_->handle_network_change(now);
+  if (!is_asleep_) client_->handle_network_change(now);
+}
+
+void Session::handle_sleep(MonotonicTime now) {
+  if (is_asleep_) return;
+  now_ = now;
+  send_internal_messages();
+  cancel_handshake(now);
+  client_->close_flow(now);
+  close_streams_unused_since(now);
+  is_asleep_ = true;
+}
+
+void Session::handle_wake(MonotonicTime now) {
+  is_asleep_ = false;
+  handle_resume(now);
+}
+
+ClientStatus Session::get_status() const {
+  ClientStatus status = client_->get_status();
+  if (is_asleep_) {
+    status.connectivity = Connectivity::kAsleep;
+    status.answering_route_count = 0;
+  }
+  return status;
 }
 
 Result<> Session::set_credentials(MonotonicTime now,
@@ -253,7 +280,7 @@ void Session::close_flow() {
   // The queued datagrams may acknowledge messages that will now never be delivered.
   if (!application_events_.empty()) driver_events_.clear();
   application_events_.clear();
-  client_->close_flow(now_);
+  if (!is_asleep_) client_->close_flow(now_);
 }
 
 void Session::abandon_flow() { client_.reset(); }

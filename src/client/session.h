@@ -67,6 +67,11 @@ class Session final : private ClientOutput {
   // The local address changed: closes all streams and contacts the routes at once.
   void handle_network_change(MonotonicTime now);
   // The device resumed from suspend, so its NAT mappings may have expired.
+  void handle_resume(MonotonicTime now);
+  // Closes the routes but keeps the flow. Until handle_wake() or send_message(), the Session then
+  // has no deadline, ignores input and sends nothing.
+  void handle_sleep(MonotonicTime now);
+  // As handle_resume(), and ends a sleep.
   void handle_wake(MonotonicTime now);
   // Renews the flow under `tls_context`, whose certificate or token must have the current identity.
   Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context,
@@ -95,7 +100,7 @@ class Session final : private ClientOutput {
   // A message precedes the datagram that acknowledges it (P5).
   std::optional<SessionEvent> take_event();
 
-  [[nodiscard]] ClientStatus get_status() const { return client_->get_status(); }
+  [[nodiscard]] ClientStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> list_routes() const { return client_->list_routes(); }
   [[nodiscard]] const ConnectionCounters& get_counters() const { return counters_; }
   // Empty unless the most recent handshake failed.
@@ -192,6 +197,7 @@ class Session final : private ClientOutput {
   ConnectionCounters counters_;
   std::optional<HandshakeFailure> last_handshake_failure_;
   bool is_receive_paused_ = false;
+  bool is_asleep_ = false;
   bool is_closed_ = false;
   std::unique_ptr<Client> client_;
 };

@@ -230,6 +230,8 @@ void GatewayWorker::handle_tick() {
   resend_unanswered_byes();
   send_deferred_cancels();
   detours_.remove_expired(now_);
+  pushed_calls_.remove_expired(now_);
+  unaddressed_requests_.remove_expired(now_, queued_cancellations_);
   unconfirmed_messages_.remove_expired(now_);
   minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;
   transactions_.handle_timeout(now_);

@@ -12,9 +12,11 @@
 #include "gateway/deferred_cancels.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
+#include "gateway/pushed_calls.h"
 #include "gateway/registration_pacer.h"
 #include "gateway/relay.h"
 #include "gateway/request_queue.h"
+#include "gateway/unaddressed_requests.h"
 #include "gateway/worker_metrics.h"
 #include "gateway/worker_types.h"
 #include "protocol/membership.h"
@@ -157,6 +159,7 @@ class GatewayWorker final : private RelayOutput,
   bool send_on_flow(sip::FlowMessage message) override;
   void submit_downlink(QueuedMessage message);
   void report_transmission(std::uint64_t message_number, ByteView message) override;
+  void report_path(const PathReport& path) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
   // `outcome` is empty if the Relay refused the message.
   void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome,
@@ -193,6 +196,8 @@ class GatewayWorker final : private RelayOutput,
   WorkerActivity activity_;
   ByeFailover bye_failover_;
   DeferredCancels deferred_cancels_;
+  PushedCalls pushed_calls_;
+  UnaddressedRequests unaddressed_requests_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
   DeliveryId last_delivery_id_ = 0;

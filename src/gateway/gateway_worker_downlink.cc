@@ -55,7 +55,12 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
     if (decision.status_code == 482 && may_have_moved_emergency_call(endpoint, decision.message)) {
       return;
     }
-    transactions_.send_message(now_, endpoint, replace_timeout_ack(std::move(decision.message)));
+    if (auto cancel = convert_tagged_ack(decision.message, kTimeoutTag))
+      decision.message = *std::move(cancel);
+    auto [message, awaits_path] =
+        pushed_calls_.record_message(now_, endpoint, std::move(decision.message));
+    if (awaits_path) relay_.watch_paths(endpoint);
+    transactions_.send_message(now_, endpoint, std::move(message));
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
@@ -120,6 +125,16 @@ void GatewayWorker::report_transmission(std::uint64_t /*message_number*/, ByteVi
   if (to_string_view(message).starts_with("INVITE ")) answer_core_request(message, kTryingResponse);
 }
 
+void GatewayWorker::report_path(const PathReport& path) {
+  unaddressed_requests_.release_requests(now_, path,
+                                         std::bind_front(&GatewayWorker::deliver_message, this));
+  if (path.message_id) return;
+  // No transaction has this key, so the outcome reaches nobody.
+  for (Bytes& message : pushed_calls_.take_messages(now_, path.endpoint)) {
+    send_on_flow({{path.endpoint}, std::move(message), sip::kInviteSendTimeout});
+  }
+}
+
 void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outcome,
                                   Bytes message) {
   const auto key = keys_by_message_number_.extract(message_number);
@@ -130,6 +145,7 @@ void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outc
 void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
                                       std::optional<SendOutcome> outcome, Bytes content) {
   metrics_.messages.count_send(outcome);
+  if (outcome == SendOutcome::kAcknowledged) pushed_calls_.record_delivery(key);
   const auto message = transactions_.complete_send(now_, key, outcome, std::move(content));
   if (!message) return;
   const sip::Message parsed = sip::parse_message(to_string_view(message->content));
@@ -138,15 +154,16 @@ void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
       {}, key.endpoint,
       fmt::format("{} not delivered: {}", parsed.is_request() ? parsed.method : "response",
                   response.reason));
-  if (message->outcome != SendOutcome::kTimedOut) {
-    // A core knows that its request was not sent only when every copy has been refused (P5).
-    for (std::uint32_t count = 0; count < message->copy_count; ++count) {
-      answer_core_request(message->content, response);
-    }
-  } else if (!sip::is_initial_invite(parsed)) {
-    answer_core_request(message->content, response);
-  } else {
-    answer_core_request(add_timeout_tag(parsed), response);
+  const bool has_timed_out = message->outcome == SendOutcome::kTimedOut;
+  std::optional<Bytes> tagged_invite;
+  if (is_pushed_invite(parsed.text)) {
+    tagged_invite = add_failure_tag(parsed, kPushedTag);
+  } else if (has_timed_out && sip::is_initial_invite(parsed)) {
+    tagged_invite = add_failure_tag(parsed, kTimeoutTag);
+  }
+  // A core knows that its request was not sent only when every copy has been refused (P5).
+  for (std::uint32_t count = has_timed_out ? 1 : message->copy_count; count != 0; --count) {
+    answer_core_request(tagged_invite ? *tagged_invite : message->content, response);
   }
 }
 

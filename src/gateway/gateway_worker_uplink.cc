@@ -58,8 +58,9 @@ void GatewayWorker::route_phone_message(const UplinkMessage& message) {
     return queued_cancellations_.push_back(message.key);
   }
   const std::string_view text = to_string_view(message.content);
-  // A new flow's first message precedes path validation, which its retransmission follows.
+  // A new flow's first message precedes path validation.
   if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
+    if (unaddressed_requests_.try_hold_request(now_, message)) return relay_.watch_path(message);
     return queued_cancellations_.push_back(message.key);
   }
   // The phone chooses the deadline, but cannot date a message in the future.

@@ -7,7 +7,6 @@
 namespace sigedge::gateway {
 namespace {
 
-constexpr std::string_view kTimeoutTag = "sigedge-timeout";
 constexpr std::string_view kOverloadTag = "sigedge-overload";
 
 }  // namespace
@@ -48,18 +47,20 @@ bool is_overload_ack(std::string_view text) {
          sip::get_to_tag(sip::parse_message(text)) == kOverloadTag;
 }
 
-Bytes add_timeout_tag(const sip::Message& invite) {
+Bytes add_failure_tag(const sip::Message& invite, std::string_view tag) {
   sip::MessageEditor editor(invite);
-  editor.insert_after(invite.get_value(sip::HeaderType::kTo), {";tag=", kTimeoutTag});
+  editor.insert_after(invite.get_value(sip::HeaderType::kTo), {";tag=", tag});
   return editor.apply_edits();
 }
 
-Bytes replace_timeout_ack(Bytes forwarded_message) {
-  if (!to_string_view(forwarded_message).starts_with("ACK ")) return forwarded_message;
-  const sip::Message ack = sip::parse_message(to_string_view(forwarded_message));
+std::optional<Bytes> convert_tagged_ack(ByteView forwarded_message, std::string_view expected_tag) {
+  const std::string_view text = to_string_view(forwarded_message);
+  if (!text.starts_with("ACK ") || text.find(expected_tag) == std::string_view::npos)
+    return std::nullopt;
+  const sip::Message ack = sip::parse_message(text);
   const auto tag = sip::find_parameter(
       sip::parse_name_address(ack.get_value(sip::HeaderType::kTo)).parameters, "tag");
-  if (!tag || tag->value != kTimeoutTag) return forwarded_message;
+  if (!tag || tag->value != expected_tag) return std::nullopt;
   sip::MessageEditor editor(ack);
   editor.remove_text(tag->text);
   const Bytes untagged_ack = editor.apply_edits();

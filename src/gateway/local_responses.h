@@ -28,8 +28,10 @@ bool is_overload_ack(std::string_view text);
 // A new call whose send timed out may be ringing, and the core may know that from another gateway.
 // Only the core's ACK of the failure response shows that the call is over. The first function gives
 // `invite` the To tag for that response. The second lets any gateway turn its ACK into a CANCEL,
-// and returns any other message unchanged.
-Bytes add_timeout_tag(const sip::Message& invite);
-Bytes replace_timeout_ack(Bytes forwarded_message);
+// and returns nothing for any other message. A pushed call may be ringing without any INVITE.
+inline constexpr std::string_view kTimeoutTag = "sigedge-timeout";
+inline constexpr std::string_view kPushedTag = "sigedge-pushed";
+Bytes add_failure_tag(const sip::Message& invite, std::string_view tag);
+std::optional<Bytes> convert_tagged_ack(ByteView forwarded_message, std::string_view expected_tag);
 
 }  // namespace sigedge::gateway

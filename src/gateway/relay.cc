@@ -395,6 +395,8 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
     if (rtt) locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
+  } else if (relayed.frame.empty() && relayed.phone_address && !is_revoked(relayed)) {
+    output_.report_path({relayed.endpoint, relayed.flow_created_at, *relayed.phone_address});
   }
 }
 

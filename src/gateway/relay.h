@@ -34,6 +34,15 @@ struct UplinkMessage {
   bool is_first_transmission = false;  // Of the latest fragment, if the phone says so.
 };
 
+// A proxy has validated `address` for a flow.
+struct PathReport {
+  EndpointId endpoint;
+  std::optional<ClusterTime> flow_created_at;
+  SocketAddress address;
+  // Set for a copy of a message that is complete, and absent in the answer to a PathWatch.
+  std::optional<MessageId> message_id;
+};
+
 using PeerMessageId = std::pair<EndpointId, MessageId>;
 
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
@@ -46,6 +55,7 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
+  virtual void report_path(const PathReport& /*path*/) {}
 };
 
 struct RelayStatistics {
@@ -86,6 +96,11 @@ class Relay final : private SenderLink {
   [[nodiscard]] std::optional<GatewayId> find_detour(ProxyId proxy_id, const EndpointId& endpoint,
                                                      CoreNodeId node) const;
   void send_on_detour(const UplinkMessage& message, const Detour& detour);
+
+  // Each leads to report_path(): once the proxy of `message` has an address for its flow, or once
+  // the phone of `endpoint` is heard again. RelayOutput may call both, but not in complete_send().
+  void watch_path(const UplinkMessage& message);
+  void watch_paths(const EndpointId& endpoint);
 
   // `certified_id` is the proxy that the peer's certificate names.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,

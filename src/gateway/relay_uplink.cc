@@ -36,6 +36,20 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
   }
 }
 
+void Relay::watch_path(const UplinkMessage& message) {
+  trunks_.send_message(message.proxy_id, message.key.peer,
+                       PathWatch{message.key.peer, *message.flow_created_at},
+                       hash_identity(message.identity));
+}
+
+void Relay::watch_paths(const EndpointId& endpoint) {
+  if (is_listener_endpoint(endpoint)) return;
+  const EndpointState& state = locator_.get_state(now_, endpoint);
+  for (const ProxyId proxy_id : locator_.list_candidates(endpoint, state)) {
+    trunks_.send_message(proxy_id, endpoint, PathWatch{endpoint}, state.identity);
+  }
+}
+
 // Returns whether the fragment must not count here. A copy of a complete message is only
 // acknowledged, however late it is.
 bool Relay::try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
@@ -128,6 +142,10 @@ void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;
+      if (relayed.phone_address) {
+        output_.report_path({relayed.endpoint, relayed.flow_created_at, *relayed.phone_address,
+                             fragment.message_id});
+      }
       break;
     case FragmentResult::Status::kRejected:
       ++statistics_.rejected_fragment_count;

@@ -91,6 +91,10 @@ struct TrunkBodyWriter {
     writer.write_bytes(query.endpoint.bytes);
     writer.write_u32(query.query_number);
   }
+  void operator()(const PathWatch& watch) const {
+    writer.write_bytes(watch.endpoint.bytes);
+    writer.write_time(watch.flow_created_at);
+  }
   void operator()(const PresenceReport& report) const {
     writer.write_bytes(report.endpoint.bytes);
     writer.write_u32(report.query_number);
@@ -358,6 +362,8 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return read_relayed_frame(reader);
     case PresenceQuery::kType:
       return PresenceQuery{EndpointId::read_from(reader), reader.read_u32()};
+    case PathWatch::kType:
+      return PathWatch{EndpointId::read_from(reader), reader.read_time()};
     case PresenceReport::kType:
       return PresenceReport{EndpointId::read_from(reader), reader.read_u32(), read_flag(reader)};
     case ProxyReport::kType: {

@@ -146,6 +146,16 @@ struct PresenceQuery {
   std::uint32_t query_number = 0;
 };
 
+// Gateway to proxy. Asks for one path notice, a RelayedFrame with the phone's address and an empty
+// frame, when a keepalive of the endpoint next arrives on a validated path, or validates one.
+struct PathWatch {
+  static constexpr std::uint8_t kType = 0x38;
+  static constexpr Duration kMinLifetime = 30s;
+
+  EndpointId endpoint;
+  ClusterTime flow_created_at;  // Or zero. If that flow has a path already, it is reported at once.
+};
+
 // Proxy to gateway: answers a PresenceQuery, or a RelayedFrame that the endpoint will not receive,
 // because it has no flow or, if `is_present`, has yet to learn the epoch of the proxy.
 struct PresenceReport {
@@ -290,7 +300,7 @@ using TrunkMessage =
     std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
                  ProxyReport, CapacityReport, DivertedFrame, DetourReport, DetouredFrame,
                  DelayProbe, Ping, AdmissionLevel, DemotionReport, ReturnedFrame, LocationNotice,
-                 GatewayTime, UnknownTrunkMessage>;
+                 GatewayTime, PathWatch, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

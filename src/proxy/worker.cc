@@ -114,6 +114,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
             peers_.handle_heartbeat(now, trunk_id);
           },
           [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+          [&](const PathWatch& watch) { add_path_watch(trunk_id, watch); },
           [&](const ProxyReport& report) { peers_.handle_report(now, trunk_id, report); },
           [&](const CapacityReport& report) {
             for (const auto& [proxy_id, capacity] : report.capacities) {
@@ -139,6 +140,7 @@ void Worker::handle_tick(MonotonicTime now) {
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
+  path_watches_.remove_expired(now);
   replay_floors_.remove_expired(cluster_time_);
   identity_limits_.remove_full_limiters(now);
   identity_limits_.release_expired_floors(cluster_time_);

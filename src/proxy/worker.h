@@ -17,6 +17,7 @@
 #include "proxy/load_queue.h"
 #include "proxy/notice_scan.h"
 #include "proxy/path_validator.h"
+#include "proxy/path_watches.h"
 #include "proxy/peer_monitor.h"
 #include "proxy/replay_floor_table.h"
 #include "proxy/sender_admission.h"
@@ -118,6 +119,8 @@ class Worker {
   [[nodiscard]] bool is_checked_path(const Flow& flow, const PhonePath& path) const;
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
   void answer_query(TrunkId trunk_id, const PresenceQuery& query);
+  void add_path_watch(TrunkId trunk_id, const PathWatch& watch);
+  void send_path_notices(const Flow& flow);
   void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                    const FrameList& frames);
   // Seals for the process that sent `trigger`, which need not be the flow's current one.
@@ -198,6 +201,7 @@ class Worker {
   ClientEpochTable client_epochs_;
   LoadQueue load_queue_;
   PathValidator path_validator_;
+  PathWatches path_watches_;
   std::deque<LivenessCheck> liveness_checks_;  // By deadline.
   GatewayTrunks trunks_;
   OverloadMonitor overload_;

@@ -10,14 +10,18 @@ constexpr int kKeepalivesPerIdleTimeout = 3;
 // A phone repeats a keepalive after 750 ms, which includes its round trip.
 constexpr Duration kMaxKeepaliveLoadTime = 400ms;
 
+RelayedFrame make_relayed_frame(const Flow& flow, ByteView encoded_frame) {
+  return {.endpoint = flow.endpoint,
+          .identity = flow.get_identity(),
+          .frame = encoded_frame,
+          .flow_created_at = flow.get_creation_time(),
+          .certificate_tag = flow.certificate_tag};
+}
+
 RelayedFrame make_relayed_frame(const Flow& flow, const Frame& frame, PlaintextBuffer& buffer) {
   ByteWriter encoded(buffer);
   write_frame(encoded, frame);
-  return {.endpoint = flow.endpoint,
-          .identity = flow.get_identity(),
-          .frame = encoded.get_written(),
-          .flow_created_at = flow.get_creation_time(),
-          .certificate_tag = flow.certificate_tag};
+  return make_relayed_frame(flow, encoded.get_written());
 }
 
 ByteView encode_plaintext(std::uint64_t echo, const FrameList& frames, PlaintextBuffer& buffer) {
@@ -199,6 +203,10 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
   if (!flow.is_endpoint_flow && flow.has_path && !had_path) start_liveness_check(flow);
+  if ((keepalive != nullptr || !was_validated) && flow.is_endpoint_flow &&
+      flow.is_validated_path(source)) {
+    send_path_notices(flow);
+  }
 
   if (keepalive != nullptr) answer_keepalive(flow, source, frames, !was_validated, reply);
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
@@ -363,6 +371,23 @@ void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
   }
   report.query_number = query.query_number;
   trunks_.send_message(trunk_id, report);
+}
+
+void Worker::add_path_watch(TrunkId trunk_id, const PathWatch& watch) {
+  path_watches_.add_watch(watch.endpoint, trunk_id);
+  const Flow* flow = find_valid_flow(watch.endpoint);
+  if (flow != nullptr && flow->get_creation_time() == watch.flow_created_at && flow->has_path &&
+      !flow->is_validating) {
+    send_path_notices(*flow);
+  }
+}
+
+void Worker::send_path_notices(const Flow& flow) {
+  for (const TrunkId trunk_id : path_watches_.take_watches(flow.endpoint)) {
+    RelayedFrame notice = make_relayed_frame(flow, {});
+    notice.phone_address = flow.path.address;
+    if (trunks_.has_trunk(trunk_id)) trunks_.send_message(trunk_id, notice);
+  }
 }
 
 void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,

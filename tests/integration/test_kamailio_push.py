@@ -7,16 +7,7 @@ import time
 import pytest
 
 from harness.kamailio_network import KamailioNetwork, answer_call, end_call
-
-PUSH_PARAMETERS = ";pn-provider=fcm;pn-prid=token"
-
-
-def receive_push(relay, phone, timeout_s=30):
-    while True:
-        push = relay.receive_message(timeout_s=timeout_s)
-        relay.send_response(push, 200)
-        if push.get_value("To") == f"<{phone.uri}>":
-            return push
+from harness.pushed_app import PUSH_PARAMETERS, receive_push
 
 
 @pytest.mark.parametrize("suspends_agent", [True, False])
@@ -27,7 +18,7 @@ def test_app_with_a_resident_flow_rings_when_it_wakes(network, start_phone, susp
             app.agent.pause()
             cleanup.callback(app.agent.resume)
         invite = caller.send_request("INVITE", app.uri)
-        receive_push(network.push_relay, app)
+        receive_push(network.push_relay, app.uri)
         with pytest.raises(TimeoutError):
             network.voicemail.receive_message(invite, timeout_s=9)
     end_call(caller, app, answer_call(caller, app, invite, app.receive_request(invite)))
@@ -38,7 +29,7 @@ def test_push_names_a_caller_whose_user_has_a_parameter(network, start_phone):
     app.agent.close()
     caller_uri = "sip:+15550199;verstat=TN-Validation-Passed@carrier.test;user=phone"
     network.carrier.send_request("INVITE", app.uri, from_uri=caller_uri)
-    push = receive_push(network.push_relay, app)
+    push = receive_push(network.push_relay, app.uri)
     assert push.get_value("From").startswith("<sip:+15550199@carrier.test>")
     assert "token" + "1" * 800 in push.start_line
 
@@ -61,7 +52,8 @@ def test_refused_push_is_repeated(network, start_phone):
     while (push := relay.receive_message()).get_value("To") != f"<{app.uri}>":
         pass
     relay.send_response(push, 503)
-    while receive_push(relay, app, timeout_s=10).get_value("Call-ID") == push.get_value("Call-ID"):
+    call_id = push.get_value("Call-ID")
+    while receive_push(relay, app.uri, timeout_s=10).get_value("Call-ID") == call_id:
         pass
 
 
@@ -74,10 +66,10 @@ def test_only_a_valid_app_is_told_to_refresh_its_binding(network, start_phone):
     app.contact += ";expires=153"
     app.register_contact()
     app.agent.send_signal(signal.SIGTERM)
-    push = receive_push(network.push_relay, app)
+    push = receive_push(network.push_relay, app.uri)
     assert PUSH_PARAMETERS in push.start_line and push.get_value("Subject") == "refresh"
     with pytest.raises(TimeoutError):
-        receive_push(network.push_relay, revoked_app, deadline - time.monotonic())
+        receive_push(network.push_relay, revoked_app.uri, deadline - time.monotonic())
 
 
 def test_pushed_call_waits_20_s_behind_a_sole_gateway(start_cluster, ports):

@@ -304,6 +304,12 @@ def test_java_event_loop_ends_on_an_interrupt(cluster):
 
 
 @pytest.mark.slow
+def test_java_client_sleeps_and_wakes(cluster):
+    result = run_command(*make_java_case_command(cluster, "sleep"))
+    assert "handshakes after the sleep: 1" in result.stdout
+
+
+@pytest.mark.slow
 def test_java_client_that_never_ran_is_freed_by_close(cluster):
     result = run_command(*make_java_case_command(cluster, "close"))
     assert int(re.search(r"leaked descriptors: (-?\d+)", result.stdout)[1]) < 10

@@ -24,9 +24,9 @@ def cluster(start_module_cluster):
 
 
 class WirePhone(socket.socket):
-    """A flow with one validated route. It retransmits nothing."""
+    """A flow with one route. It retransmits nothing."""
 
-    def __init__(self, config, preamble=handshake.NEW_FLOW_PREAMBLE):
+    def __init__(self, config, preamble=handshake.NEW_FLOW_PREAMBLE, validates_path=True):
         def request_flow():
             try:
                 return asyncio.run(handshake.request_flow(
@@ -43,6 +43,10 @@ class WirePhone(socket.socket):
         )
         self.grant, self.cipher = wait_until(request_flow, "the proxy grants a flow")
         self.route = self.grant.route_list.entries[0]
+        if validates_path:
+            self.validate_path()
+
+    def validate_path(self):
         self.send_frames(frames.encode_keepalive(1, 0))
         token = self.receive_frame(frames.PathChallenge).token
         response = frames.encode_frame(frames.FrameType.PATH_RESPONSE, token)
@@ -61,6 +65,10 @@ class WirePhone(socket.socket):
                 return frame
 
     def send_message(self, message):
+        message_id = self.send_fragments(message)
+        assert self.receive_frame(frames.Ack) == frames.Ack(message_id, missing_bitmap=0)
+
+    def send_fragments(self, message):
         message_id = int.from_bytes(os.urandom(8), "big"), 1
         deadline = self.grant.issue_time + 20 * 10**6
         offsets = range(0, len(message.data), frames.FRAGMENT_SIZE)
@@ -68,7 +76,7 @@ class WirePhone(socket.socket):
             content = message.data[offset:offset + frames.FRAGMENT_SIZE]
             fragment = frames.Fragment(message_id, deadline, index, len(offsets), content)
             self.send_frames(frames.encode_fragment(fragment))
-        assert self.receive_frame(frames.Ack) == frames.Ack(message_id, missing_bitmap=0)
+        return message_id
 
     def receive_message(self):
         fragments = {}
@@ -99,6 +107,20 @@ def test_fragmented_messages_arrive_in_both_directions_across_a_renewal(cluster)
         with WirePhone(config, handshake.encode_renewal_preamble(grant, grant.issue_time)) as phone:
             core.send_message(request := binding.make_request(core).pad_to_size(3000))
             assert phone.receive_message().body == request.body
+
+
+def test_first_register_needs_no_retransmission_but_a_validated_address(cluster):
+    config = make_config(cluster)
+    with open_tcp_core(cluster) as core, WirePhone(config) as earlier_phone:
+        register_contact(earlier_phone, core)
+        with WirePhone(config, validates_path=False) as phone:
+            request = make_request("REGISTER", "sip:sigedge.test", "TCP wire.invalid")
+            phone.send_fragments(request.pad_to_size(3000))
+            with pytest.raises(TimeoutError):
+                core.receive_message(like=request, timeout_s=0.1)
+            phone.validate_path()
+            address = core.receive_message(like=request).get_value("Sigedge-Phone-Address")
+            assert address == f"127.0.0.1:{phone.getsockname()[1]}"
 
 
 def test_stale_epoch_gets_a_resync_with_the_current_one(cluster):

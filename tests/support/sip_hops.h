@@ -154,9 +154,10 @@ class SipHops {
     }
     if (const Message invite = parse_message(output); invite.method == "INVITE") {
       check_syntax(text, make_cancel(invite));
-      check_syntax(text, gateway::add_timeout_tag(invite));
+      check_syntax(text, gateway::add_failure_tag(invite, gateway::kTimeoutTag));
     }
-    check_syntax(text, gateway::replace_timeout_ack(decision.message));
+    check_syntax(text, gateway::convert_tagged_ack(decision.message, gateway::kTimeoutTag)
+                           .value_or(decision.message));
     return output;
   }
 

@@ -122,6 +122,15 @@ class Client:
         if self._native:
             self._native.notify_network_change()
 
+    def notify_sleep(self) -> None:
+        """Tell the proxies, and then send nothing until notify_wake() or send_message()."""
+        if self._native:
+            self._native.notify_sleep()
+
+    def notify_wake(self) -> None:
+        if self._native:
+            self._native.notify_wake()
+
     @property
     def route_addresses(self) -> list[Address]:
         """The proxies of the current flow, in order of preference."""

@@ -192,6 +192,12 @@ class NativeClient:
     def notify_network_change(self) -> None:
         self._library.sigedge_notify_network_change(self._handle)
 
+    def notify_sleep(self) -> None:
+        self._library.sigedge_notify_sleep(self._handle)
+
+    def notify_wake(self) -> None:
+        self._library.sigedge_notify_wake(self._handle)
+
     def get_status(self) -> Status:
         status = self._library.sigedge_get_status(self._handle).contents
         routes = tuple(

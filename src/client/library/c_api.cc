@@ -178,6 +178,10 @@ void sigedge_notify_network_change(sigedge_client* client) {
   client->run_guarded([&] { client->connection->handle_network_change(); });
 }
 
+void sigedge_notify_sleep(sigedge_client* client) {
+  client->run_guarded([&] { client->connection->handle_sleep(); });
+}
+
 void sigedge_notify_wake(sigedge_client* client) {
   client->run_guarded([&] { client->connection->handle_wake(); });
 }

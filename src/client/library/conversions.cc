@@ -18,6 +18,7 @@ static_assert(SIGEDGE_MAX_STATE_SIZE == kMaxSavedFlowSize);
 static_assert(SIGEDGE_INSTANCE_ID_SIZE == InstanceId::kSize);
 static_assert(SIGEDGE_STATE_CONNECTED == static_cast<int>(Connectivity::kConnected));
 static_assert(SIGEDGE_STATE_INTERRUPTED == static_cast<int>(Connectivity::kInterrupted));
+static_assert(SIGEDGE_STATE_ASLEEP == static_cast<int>(Connectivity::kAsleep));
 static_assert(SIGEDGE_TRANSPORT_TCP == static_cast<int>(Transport::kTcp));
 
 bool has_external_key(const sigedge_config& config) {

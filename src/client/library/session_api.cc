@@ -225,6 +225,10 @@ void sigedge_session_notify_network_change(sigedge_session* session, int64_t now
       [&] { session->core->handle_network_change(session->advance_time(now_us)); });
 }
 
+void sigedge_session_notify_sleep(sigedge_session* session, int64_t now_us) {
+  session->guard.run_function([&] { session->core->handle_sleep(session->advance_time(now_us)); });
+}
+
 void sigedge_session_notify_wake(sigedge_session* session, int64_t now_us) {
   session->guard.run_function([&] { session->core->handle_wake(session->advance_time(now_us)); });
 }

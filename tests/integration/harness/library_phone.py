@@ -191,7 +191,7 @@ class LibraryPhone:
         with self._lock:
             status = self.call_function("get_status").contents
             return PhoneStatus(
-                ("connecting", "connected", "interrupted")[status.state],
+                ("connecting", "connected", "interrupted", "asleep")[status.state],
                 ("udp", "tcp")[status.transport],
                 status.proxy.decode(),
                 status.answering_route_count,

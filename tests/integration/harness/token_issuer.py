@@ -60,7 +60,8 @@ class TokenIssuer:
         claims = {
             "iss": ISSUER, "aud": AUDIENCE, "sub": subject, "iat": now, "exp": now + 600, **claims
         }
+        key = key or self.keys[algorithm]
         return jwt.encode(
             {name: value for name, value in claims.items() if value is not None},
-            key or self.keys.get(algorithm), algorithm, headers or {"kid": algorithm},
+            key, algorithm, headers or {"kid": algorithm},
         )

@@ -7,8 +7,9 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import org.sigedge.Client;
 import org.sigedge.Config;
 import org.sigedge.Event;
+import org.sigedge.Status;
 
-/** Arguments: interrupt|close|events PROXIES SERVICE_NAME CERTIFICATE PKCS8_DER_KEY AUTHORITY. */
+/** Arguments: CASE PROXIES SERVICE_NAME CERTIFICATE PKCS8_DER_KEY AUTHORITY. */
 public final class EventLoopCases {
   public static void main(String[] arguments) throws Exception {
     Config config = new Config();
@@ -28,6 +29,21 @@ public final class EventLoopCases {
       System.out.println("leaked descriptors: " + (countDescriptors() - initialCount));
       client.close();
       client.runEventLoop(event -> {});
+    } else if (arguments[0].equals("sleep")) {
+      boolean[] hasSlept = {false};
+      client.runEventLoop(event -> {
+        if (event.type != Event.Type.STATUS_CHANGED) return;
+        Status.State state = client.getStatus().state;
+        if (state == Status.State.ASLEEP) {
+          hasSlept[0] = true;
+          client.notifyWake();
+        } else if (state == Status.State.CONNECTED && hasSlept[0]) {
+          System.out.println("handshakes after the sleep: " + client.getStatus().handshakeCount);
+          client.close();
+        } else if (state == Status.State.CONNECTED) {
+          client.notifySleep();
+        }
+      });
     } else {
       new Thread(() -> sendMessages(client)).start();
       client.runEventLoop(event -> System.out.println(

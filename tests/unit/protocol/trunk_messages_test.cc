@@ -52,6 +52,7 @@ TEST(TrunkFormatTest, EncodesFrames) {
 }
 
 TEST(TrunkFormatTest, EncodesQueriesAndReports) {
+  expect_encoding(PathWatch{kTrunkEndpoint, ClusterTime(5us)}, "38", "E 0000000000000005");
   expect_encoding(PresenceQuery{kTrunkEndpoint, 5}, "14", "E 00000005");
   expect_encoding(PresenceReport{kTrunkEndpoint, 5, true, "ab"}, "95 0004 04 02 6162",
                   "E 00000005 01");

@@ -105,6 +105,11 @@ public final class Client {
     closeUdpChannel();
   }
 
+  /** The client then sends nothing until {@link #notifyWake} or {@link #sendMessage}. */
+  public synchronized void notifySleep() {
+    Session.notifySleep(startUpdate(), readTime());
+  }
+
   public synchronized void notifyWake() {
     Session.notifyWake(startUpdate(), readTime());
   }

@@ -85,6 +85,7 @@ final class Session {
   static native void notifyStreamClosed(long handle, long nowUs, long streamId, ByteBuffer reason);
 
   static native void notifyNetworkChange(long handle, long nowUs);
+  static native void notifySleep(long handle, long nowUs);
   static native void notifyWake(long handle, long nowUs);
   static native void setCredentials(long handle, long nowUs, ByteBuffer config);
   static native void setProxies(long handle, ByteBuffer proxies);

@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 
 /** The members are those of sigedge_status in sigedge.h. */
 public final class Status {
-  public enum State { CONNECTING, CONNECTED, INTERRUPTED }
+  public enum State { CONNECTING, CONNECTED, INTERRUPTED, ASLEEP }
 
   public enum Transport { UDP, TCP }
 
