@@ -216,8 +216,8 @@ bool ProxyTrunks::is_avoided(GatewayId gateway_id) const {
   return std::ranges::count(majority_report_.demotions, gateway_id, &Demotion::gateway_id) != 0;
 }
 
-bool ProxyTrunks::has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const {
-  return std::ranges::any_of(proxies_, [&](const auto& entry) {
+bool ProxyTrunks::has_lost_epoch(ShortEpoch epoch, const EndpointId& endpoint) const {
+  return !losses_.empty() && std::ranges::none_of(proxies_, [&](const auto& entry) {
     const Trunk* trunk = find_trunk(entry.first, endpoint);
     return trunk != nullptr && trunk->epoch == epoch;
   });

@@ -106,8 +106,9 @@ class ProxyTrunks {
   [[nodiscard]] bool is_slow(GatewayId gateway_id) const {
     return std::ranges::count(majority_report_.demotions, Demotion{gateway_id, false}) != 0;
   }
-  // Returns whether a proxy worker of `endpoint` with that epoch has a trunk.
-  [[nodiscard]] bool has_epoch(ShortEpoch epoch, const EndpointId& endpoint) const;
+  // Returns whether a proxy was lost recently, and no worker of `endpoint` with `epoch` has a
+  // trunk.
+  [[nodiscard]] bool has_lost_epoch(ShortEpoch epoch, const EndpointId& endpoint) const;
   // The least delay of the trunks that are heard, which is that of the gateway's own link.
   [[nodiscard]] Duration get_link_delay() const { return link_delay_; }
   // Returns whether any proxy reports more members than have a trunk.

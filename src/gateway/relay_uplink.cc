@@ -69,11 +69,12 @@ bool Relay::try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
   const bool is_diverted = std::holds_alternative<DivertedFrame>(message);
   const bool is_late = trunks.is_late(now_, trunk_id, request, get_gateway_id());
   bool needs_named_gateway = false;
-  if (!relayed.is_first_transmission && request.diversion_quorum != 0) {
+  if (!relayed.is_first_transmission) {
     // While this gateway was avoided, another may have delivered the first copies.
     const bool was_avoided =
         is_diverted || is_avoided() || now_ < avoided_at_ + timing::kSendTimeout;
     if (!(is_given_up || was_avoided || is_late) || !is_incomplete()) return false;
+    if (request.diversion_quorum == 0) return true;
     given_up_messages_.set_value(id, true);
   } else if (is_given_up) {
     return is_incomplete();
@@ -81,10 +82,10 @@ bool Relay::try_return_fragment(TrunkId trunk_id, const TrunkMessage& message,
     // The other copy cannot come, and a slow gateway is faster than the phone's timeout.
     needs_named_gateway =
         is_diverted && request.succession.is_set() && trunks.is_slow(request.named_gateway) &&
-        !trunks.has_epoch(request.succession.get_other_epoch(get_gateway_id()), relayed.endpoint) &&
+        trunks.has_lost_epoch(request.succession.get_other_epoch(get_gateway_id()),
+                              relayed.endpoint) &&
         !is_successor(relayed, fragment);
-    if (!(needs_named_gateway || (is_late && request.diversion_quorum != 0)) || !is_incomplete())
-      return false;
+    if (!(needs_named_gateway || is_late) || !is_incomplete()) return false;
   }
   RelayedFrame returned = relayed;
   if (needs_named_gateway) returned.return_request->diversion_quorum = 0;

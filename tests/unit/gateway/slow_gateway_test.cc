@@ -137,7 +137,9 @@ TEST_P(SlowGatewayTest, DeliversEachMessageOnceWhileAvoidancesStartAndEnd) {
       const GatewayId gateway_id = make_gateway_id(1 + generator_() % kZoneCount);
       const Duration timeout = 110ms + generator_() % 420 * 1ms;
       for (const std::size_t index : {0, 1}) schedule_copy(0s, {message, index, {gateway_id, 2}});
-      schedule_copy(timeout, {message, 2, {gateway_id, 1, /*is_retransmission=*/true}});
+      // Through a route that has no offer yet, the quorum is 0.
+      const std::uint8_t quorum = generator_() % 2;
+      schedule_copy(timeout, {message, 2, {gateway_id, quorum, /*is_retransmission=*/true}});
       schedule_copy(timeout + 700ms, {message, 0, {gateway_id, 1, /*is_retransmission=*/true}});
       send_due_copies();
     });
