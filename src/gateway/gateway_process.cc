@@ -109,6 +109,9 @@ class GatewayProcess {
       });
     }
     workers_created_.wait();
+    std::vector<net::LoopThread*> threads;
+    for (const auto& thread : threads_) threads.push_back(thread.get());
+    hub.share_threads(std::move(threads));
     hub.get_loop().post(
         [this, &hub,
          sockets = std::make_shared<std::vector<net::FileDescriptor>>(std::move(trunk_listeners))] {

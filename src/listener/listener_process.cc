@@ -92,6 +92,9 @@ class ListenerProcess {
             [&entry, identity, callback] { callback(entry.worker->find_flows(identity)); });
       });
     }
+    std::vector<net::LoopThread*> threads;
+    for (WorkerThread& entry : workers_) threads.push_back(&entry.thread);
+    trunk_hub_->share_threads(std::move(threads));
   }
 
   template <typename View>

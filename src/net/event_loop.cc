@@ -45,7 +45,6 @@ struct EventLoop::State {
   void run_expired_timers();
   void run_deferred_tasks();
   void arm_timer_descriptor();
-  void sleep_until_next_batch(MonotonicTime previous_batch_time) const;
 
   FileDescriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   FileDescriptor wakeup{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
@@ -69,6 +68,7 @@ struct EventLoop::State {
 
   std::mutex posted_tasks_mutex;
   std::vector<Task> posted_tasks;
+  std::atomic<bool> has_posted_tasks = false;
 };
 
 struct Timer::State {
@@ -180,8 +180,7 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
   const int event_count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   SIGEDGE_CHECK(event_count >= 0 || errno == EINTR);
   // It differs from `batch_time`, whose change tells run() that there was a descriptor event.
-  const MonotonicTime start_time =
-      batch_interval > 0us ? std::max(read_monotonic_time(), batch_time + 1us) : batch_time;
+  const MonotonicTime start_time = std::max(read_monotonic_time(), batch_time + 1us);
   has_backlog = event_count == std::ssize(events);
   bool has_timer_expired = false;
   for (int index = 0; index < event_count; ++index) {
@@ -205,6 +204,7 @@ void EventLoop::State::run_posted_tasks() {
   {
     const std::lock_guard lock(posted_tasks_mutex);
     tasks.swap(posted_tasks);
+    has_posted_tasks = false;
   }
   for (const Task& task : tasks) task();
 }
@@ -247,9 +247,10 @@ void EventLoop::State::arm_timer_descriptor() {
   SIGEDGE_CHECK(timerfd_settime(timer_descriptor.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
-void EventLoop::State::sleep_until_next_batch(MonotonicTime previous_batch_time) const {
+void sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
+                            Duration batch_interval) {
   const Duration gap = batch_time - previous_batch_time;
-  if (gap > 0us && gap < 2 * batch_interval && !has_backlog) {
+  if (gap > 0us && gap < 2 * batch_interval) {
     std::this_thread::sleep_for(batch_time + batch_interval - read_monotonic_time());
   }
 }
@@ -262,7 +263,9 @@ void EventLoop::run() {
   while (!state_->is_stop_requested) {
     const MonotonicTime previous_batch_time = state_->batch_time;
     run_once(Duration::max());
-    state_->sleep_until_next_batch(previous_batch_time);
+    if (!state_->has_backlog) {
+      sleep_until_next_batch(previous_batch_time, state_->batch_time, state_->batch_interval);
+    }
   }
   state_->is_stop_requested = false;
 }
@@ -297,6 +300,10 @@ bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeo
 
 void EventLoop::set_batch_interval(Duration interval) { state_->batch_interval = interval; }
 
+Duration EventLoop::get_batch_interval() const { return state_->batch_interval; }
+
+MonotonicTime EventLoop::get_batch_time() const { return state_->batch_time; }
+
 void EventLoop::report_backlog() { state_->has_backlog = true; }
 
 bool EventLoop::has_backlog() const { return state_->has_backlog; }
@@ -309,10 +316,12 @@ void EventLoop::stop() {
 void EventLoop::post(Task task) {
   std::unique_lock lock(state_->posted_tasks_mutex);
   state_->posted_tasks.push_back(std::move(task));
-  const bool is_first = state_->posted_tasks.size() == 1;
+  const bool is_first = !state_->has_posted_tasks.exchange(true);
   lock.unlock();
   if (is_first) state_->wake();
 }
+
+bool EventLoop::has_posted_tasks() const { return state_->has_posted_tasks; }
 
 int EventLoop::get_descriptor() const { return state_->epoll.get(); }
 

@@ -16,6 +16,10 @@ namespace sigedge::net {
 
 using Task = std::function<void()>;
 
+// Implements EventLoop::set_batch_interval(), after a batch without a backlog.
+void sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
+                            Duration batch_interval);
+
 class EventLoop {
  public:
   EventLoop();  // Throws std::system_error if no file descriptor or epoll watch is free.
@@ -36,6 +40,9 @@ class EventLoop {
   // unless a callback has called report_backlog(). An idle or saturated loop never sleeps. The
   // default is 0.
   void set_batch_interval(Duration interval);
+  [[nodiscard]] Duration get_batch_interval() const;
+  // Returns when the latest iteration with a descriptor event began.
+  [[nodiscard]] MonotonicTime get_batch_time() const;
   // A callback has left work, so the next batch starts at once.
   void report_backlog();
   // Returns whether the current iteration has left work, such as unread input.
@@ -46,6 +53,8 @@ class EventLoop {
   // Runs `task` on the loop's thread, in posting order. Thread-safe. It cannot be cancelled, and
   // the caller bounds the number of outstanding tasks.
   void post(Task task);
+  // Thread-safe.
+  [[nodiscard]] bool has_posted_tasks() const;
 
   // For embedding in another event loop: readable whenever run_once() has work.
   [[nodiscard]] int get_descriptor() const;

@@ -6,6 +6,7 @@
 #include <future>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "base/check.h"
 
@@ -30,7 +31,7 @@ LoopThread::LoopThread(const std::string& name, int nice_increment)
         prctl(PR_SET_NAME, name.c_str());
         // On Linux, the nice value belongs to the calling thread.
         setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
-        loop_.run();
+        for (loop_.run(); suspension_; loop_.run()) std::exchange(suspension_, {})();
       }) {}
 
 LoopThread::~LoopThread() { stop(); }
@@ -44,6 +45,13 @@ void LoopThread::run_and_wait(const Task& task) {
     completion->set_value();
   });
   future.wait();
+}
+
+void LoopThread::suspend_loop(Task function) {
+  loop_.post([this, function = std::move(function)] {
+    suspension_ = function;
+    loop_.stop();
+  });
 }
 
 void LoopThread::stop() {

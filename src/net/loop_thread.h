@@ -20,6 +20,8 @@ class LoopThread {
   // Runs `task` on the thread and blocks until it has returned. Call it from another thread, before
   // stop(), for example to create or destroy the loop's objects.
   void run_and_wait(const Task& task);
+  // Makes the thread leave its loop, call `function`, and then run the loop again. Thread-safe.
+  void suspend_loop(Task function);
   // Runs the tasks posted so far and joins the thread. The caller may then destroy the loop's
   // objects. Idempotent.
   void stop();
@@ -33,6 +35,7 @@ class LoopThread {
  private:
   std::atomic<bool> is_ping_pending_ = false;
   EventLoop loop_;
+  Task suspension_;
   std::thread thread_;
 };
 

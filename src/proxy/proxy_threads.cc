@@ -62,6 +62,9 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     });
     write_quorum_timer_->start_periodic(Worker::kTickInterval);
   });
+  std::vector<net::LoopThread*> threads;
+  for (WorkerThread& worker : workers_) threads.push_back(&worker.thread);
+  trunk_hub_->share_threads(std::move(threads));
   set_view(view);
 }
 

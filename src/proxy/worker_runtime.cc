@@ -1,5 +1,6 @@
 #include "proxy/worker_runtime.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,9 +12,9 @@
 namespace sigedge::proxy {
 namespace {
 
-Duration read_thread_cpu_time() {
+Duration read_cpu_time(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
@@ -51,6 +52,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
     hint_file_.emplace(get_hint_file_path(directory, worker_index), context.hint_writer_loop,
                        socket_.get_local_addresses());
   }
+  SIGEDGE_CHECK(pthread_getcpuclockid(pthread_self(), &cpu_clock_) == 0);
   loop.set_batch_interval(context.config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval, context.trunk_hub.get_tick_origin());
   sample_timer_.start_periodic(CapacityController::kSampleInterval);
@@ -247,7 +249,7 @@ void WorkerRuntime::publish_statistics() {
        .malformed_count = socket_.read_malformed_count(),
        .send_drop_count = socket_.get_send_drop_count() + streams_.get_send_drop_count(),
        .stream_count = streams_.get_stream_count(),
-       .cpu_time = read_thread_cpu_time(),
+       .cpu_time = read_cpu_time(cpu_clock_),
        .is_hint_write_failing = hint_file_ && hint_file_->is_failing()});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <functional>
 #include <optional>
 
@@ -78,6 +79,7 @@ class WorkerRuntime final : private WorkerOutput {
 
   const WorkerContext context_;
   std::size_t worker_index_;
+  clockid_t cpu_clock_ = 0;  // Of its own thread, which may run several workers or none.
   TrunkAddresses trunk_addresses_;
   WorkerMetrics metrics_;
   store::StoreClient store_;

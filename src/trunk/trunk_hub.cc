@@ -37,7 +37,14 @@ TrunkHub::TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
   if (thread_) thread_->enable_monitoring();
 }
 
+void TrunkHub::share_threads(std::vector<net::LoopThread*> worker_threads) {
+  if (!thread_) return;
+  worker_threads.push_back(thread_.get());
+  loop_group_.emplace(worker_threads);
+}
+
 void TrunkHub::stop_thread() {
+  loop_group_.reset();
   if (thread_) thread_->stop();
 }
 
@@ -227,7 +234,8 @@ void TrunkHub::sample_connections() {
     }
   }
   // Reads are batched too, so that the workers wake less often.
-  if (thread_) loop_.set_batch_interval(write_interval_ / 4);
+  if (!min_batch_interval_) min_batch_interval_ = loop_.get_batch_interval();
+  loop_.set_batch_interval(std::max(*min_batch_interval_, write_interval_ / 4));
   const std::scoped_lock lock(samples_mutex_);
   samples_ = std::move(samples);
 }

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "net/loop_thread.h"
+#include "net/loop_group.h"
 #include "net/message_channel.h"
 #include "service/metrics.h"
 #include "trunk/send_queue.h"
@@ -17,7 +17,7 @@ net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> 
 
 // Reads and writes the trunk connections of a process for all its workers, so that their messages
 // share segments (journal/1200-shared-trunks.md). It has a thread of its own, unless there is only
-// one worker. Stop that thread and the workers' before destroying the objects of either.
+// one worker. Call stop_thread() and then stop the workers before destroying the objects of either.
 class TrunkHub {
  public:
   struct ConnectionSample {
@@ -29,6 +29,8 @@ class TrunkHub {
   TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
            service::MetricsRegistry& metrics);
 
+  // Once the workers have started, lets them and the hub run in one net::LoopGroup.
+  void share_threads(std::vector<net::LoopThread*> worker_threads);
   void stop_thread();
 
   // These are thread-safe.
@@ -92,6 +94,8 @@ class TrunkHub {
 
   std::unique_ptr<net::LoopThread> thread_;
   net::EventLoop& loop_;
+  std::optional<net::LoopGroup> loop_group_;
+  std::optional<Duration> min_batch_interval_;  // The one that `loop_` had.
   const MonotonicTime tick_origin_ = net::read_monotonic_time();
   std::vector<Worker> workers_;
   service::Counter& expired_frames_;
