@@ -2,12 +2,13 @@
 
 namespace sigedge::checker {
 
-FrameList decrypt_frames(const SecretKey& flow_secret, ByteView datagram, PlaintextBuffer& buffer) {
+FrameList decrypt_frames(const FlowSecret& flow_secret, ByteView datagram,
+                         PlaintextBuffer& buffer) {
   const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
   if (!header) return {};
-  return decrypt_frames(
-      derive_traffic_key(flow_secret, header->direction, header->flow_id, header->epoch), datagram,
-      buffer);
+  return decrypt_frames(derive_traffic_key(flow_secret.key, header->direction, header->flow_id,
+                                           header->epoch, flow_secret.client_epoch),
+                        datagram, buffer);
 }
 
 FrameList decrypt_frames(const AeadKey& key, ByteView datagram, PlaintextBuffer& buffer) {

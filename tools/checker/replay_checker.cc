@@ -23,8 +23,11 @@ void ReplayChecker::count_keepalive(const DatagramHeader& header, ByteView datag
   if (entry == flows_.end()) return;
   MonitoredFlow& flow = entry->second;
 
+  if (flow.client_epochs.empty() || flow.client_epochs.back() != header.client_epoch) {
+    flow.client_epochs.push_back(header.client_epoch);
+  }
   PlaintextBuffer buffer;
-  const FrameList frames = decrypt_frames(flow.secret, datagram, buffer);
+  const FrameList frames = decrypt_frames({flow.secret, header.client_epoch}, datagram, buffer);
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++flow.unanswered_counts_by_timestamp[keepalive->timestamp];
   }
@@ -48,7 +51,10 @@ void ReplayChecker::check_downlink(const DatagramHeader& header, ByteView datagr
   MonitoredFlow& flow = entry->second;
 
   PlaintextBuffer buffer;
-  const FrameList frames = decrypt_frames(flow.secret, datagram, buffer);
+  FrameList frames;
+  for (const ClientEpoch client_epoch : flow.client_epochs) {
+    if (frames.empty()) frames = decrypt_frames({flow.secret, client_epoch}, datagram, buffer);
+  }
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
   if (reply == nullptr || --flow.unanswered_counts_by_timestamp[reply->timestamp] >= 0) return;
   record_.add_violation("P4: a captured datagram was accepted twice",

@@ -33,6 +33,7 @@ class ReplayChecker {
  private:
   struct MonitoredFlow {
     SecretKey secret;
+    std::vector<ClientEpoch> client_epochs;
     std::vector<CapturedDatagram> captures;
     absl::flat_hash_map<std::uint32_t, int> unanswered_counts_by_timestamp;
   };

@@ -194,6 +194,8 @@ std::string format_json_report(const RunDescription& description, const RunResul
       {"connect_times_s", make_connect_object(record)},
       {"disconnected_phones", counters[kDisconnectedPhones]},
       {"rehandshakes", counters[kRehandshakes]},
+      {"resumptions", counters[kResumptions]},
+      {"resumption_delay_ms", make_delay_object(record.resumption_delay)},
       {"handshakes_established", counters[kHandshakesEstablished]},
       {"handshakes_refused", counters[kHandshakesRefused]},
       {"handshakes_failed", counters[kHandshakesFailed]},

@@ -185,6 +185,11 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
       {"latency", describe_delays(record.latency)},
       {"added delay", describe_delays(record.added_delay)},
   };
+  if (counters[kResumptions] > 0) {
+    rows.push_back(
+        {"resumptions", fmt::format("{}; beyond two round trips: {}", counters[kResumptions],
+                                    describe_delays(record.resumption_delay))});
+  }
   if (counters[kMessagesExcluded] > 0) {
     rows.push_back({"with none excluded", describe_delays(record.unfiltered_added_delay)});
   }

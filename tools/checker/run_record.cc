@@ -122,6 +122,7 @@ void RunRecord::merge_from(RunRecord other) {
   add_counters(counters, other.counters);
   connect_duration = std::max(connect_duration, other.connect_duration);
   connect_times.merge_from(other.connect_times);
+  resumption_delay.merge_from(other.resumption_delay);
   latency.merge_from(other.latency);
   added_delay.merge_from(other.added_delay);
   unfiltered_added_delay.merge_from(other.unfiltered_added_delay);

@@ -61,6 +61,7 @@ enum class Counter : std::uint8_t {
   kHandshakesFailed,
   kHandshakesInconclusive,  // Not established, although the proxy may have written a record.
   kRehandshakes,
+  kResumptions,
   kDatagramsReceived,
   kDatagramsOverflowed,  // Dropped by the generator's own sockets.
   kReplaysSent,
@@ -200,6 +201,7 @@ struct RunRecord {
   Histogram added_delay;             // The latency minus the one-way delay of the access network.
   Histogram unfiltered_added_delay;  // The same, with no message excluded.
   Histogram fault_free_added_delay;  // Of the messages that no fault or recovery overlapped.
+  Histogram resumption_delay;        // Until the first route is open, minus two round trips.
   Histogram generator_lag;
   std::map<std::size_t, TakeoverSamples> takeover_by_event;
   // Only a local run has these two, so they are not encoded.

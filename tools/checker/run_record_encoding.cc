@@ -104,7 +104,7 @@ SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RunRecord, duration, bin_width, s
                            fault_free_added_delay, generator_lag, takeover_by_event, bins,
                            final_routes, packets_by_second, covered_packets_by_second,
                            resources_by_role, flows_by_required_copies, stores, connect_times,
-                           machines, forwarding_failure_count)
+                           resumption_delay, machines, forwarding_failure_count)
 
 Bytes encode_run_record(const RunRecord& record) { return RecordJson::to_cbor(record); }
 

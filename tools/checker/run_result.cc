@@ -357,6 +357,10 @@ void check_expectations(const Expectations& expected, RunResult& result) {
               expected.max_disconnected_phones);
   check_limit("min_handshakes_refused", "the count", counters[Counter::kHandshakesRefused],
               expected.min_handshakes_refused);
+  check_limit("min_resumptions", "the count with a route", record.resumption_delay.get_count(),
+              expected.min_resumptions);
+  check_delay("max_resumption_delay_ms", "the delay", record.resumption_delay.maximum,
+              expected.max_resumption_delay);
   check_limit("min_goodput_percent", "the handshake goodput under overload",
               100 * result.goodput.overload / result.goodput.peak, expected.min_goodput_percent);
   check_limit("min_all_routes_percent", "the share of phones with all routes at the end",

@@ -41,6 +41,8 @@ struct Expectations {
   std::optional<std::uint64_t> max_disconnected_phones;
   std::uint64_t min_takeover_samples = 0;
   std::uint64_t min_handshakes_refused = 0;
+  std::uint64_t min_resumptions = 0;
+  std::optional<Duration> max_resumption_delay;
   std::optional<double> min_goodput_percent;
   std::optional<double> max_rss_growth_percent;
   std::optional<double> max_packet_rate_ratio;

@@ -1,6 +1,5 @@
 #include "load/datagram_inspector.h"
 
-#include "checker/datagram_decryption.h"
 #include "load/test_message.h"
 
 namespace sigedge::load {
@@ -36,8 +35,9 @@ void DatagramInspector::inspect_downlink(const DatagramHeader& header, ByteView 
   if (replays_ && is_original) replays_->check_downlink(header, datagram);
 }
 
-void DatagramInspector::trace_transmission(const SecretKey& flow_secret, ByteView datagram,
-                                           checker::RunTime now, std::size_t proxy_index) {
+void DatagramInspector::trace_transmission(const checker::FlowSecret& flow_secret,
+                                           ByteView datagram, checker::RunTime now,
+                                           std::size_t proxy_index) {
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
   const auto* fragment = find_frame<FragmentFrame>(frames);
@@ -48,7 +48,7 @@ void DatagramInspector::trace_transmission(const SecretKey& flow_secret, ByteVie
   }
 }
 
-void DatagramInspector::trace_loss(const SecretKey& flow_secret, ByteView datagram) {
+void DatagramInspector::trace_loss(const checker::FlowSecret& flow_secret, ByteView datagram) {
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
   const auto* fragment = find_frame<FragmentFrame>(frames);

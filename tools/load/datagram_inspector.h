@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checker/datagram_decryption.h"
 #include "checker/message_ledger.h"
 #include "checker/nonce_checker.h"
 #include "checker/replay_checker.h"
@@ -22,10 +23,10 @@ class DatagramInspector {
   void inspect_downlink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index);
 
   // Counts a transmission of the message whose first fragment `datagram` carries, if any.
-  void trace_transmission(const SecretKey& flow_secret, ByteView datagram, checker::RunTime now,
-                          std::size_t proxy_index);
+  void trace_transmission(const checker::FlowSecret& flow_secret, ByteView datagram,
+                          checker::RunTime now, std::size_t proxy_index);
   // Excludes from the delay figures the message of which the lost `datagram` carried a fragment.
-  void trace_loss(const SecretKey& flow_secret, ByteView datagram);
+  void trace_loss(const checker::FlowSecret& flow_secret, ByteView datagram);
 
   // Requires `captures_replays`.
   [[nodiscard]] const checker::ReplayChecker& get_replay_checker() const { return *replays_; }

@@ -70,6 +70,12 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
                                     [=, this] { fleet_.reconnect_phone(phone_index); });
       });
       break;
+    case Action::kResume:
+      schedule_for_phones(event, interval, [this, &event](RunTime, std::uint32_t index) {
+        phone_faults_.run_when_idle(
+            index, [this, &event, index] { restart_phone(index, event.stopped_duration); });
+      });
+      break;
     case Action::kHandshakeFlood:
       schedule_.add_poisson_arrivals(interval, lane_rate, [this, &event](RunTime) {
         send_flood_handshake(state_, handshakes_, event.nodes);
@@ -173,6 +179,10 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
     const RunTime time = now - state_.origin;
     fleet_.set_fault_active(state_.routes.get_timeline().has_any_fault({time, time}));
     schedule_.run_due_arrivals(time);
+    while (!stopped_phones_.empty() && stopped_phones_.begin()->first <= time) {
+      const auto entry = stopped_phones_.extract(stopped_phones_.begin());
+      resume_phone(entry.key(), entry.mapped().first, entry.mapped().second);
+    }
     traffic_.send_queued_messages();
     phone_faults_.run_deferred_tasks();
     state_.messages.retire_messages(time - checker::MessageLedger::kRetention,
@@ -183,6 +193,8 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   MonotonicTime deadline = fleet_.get_next_deadline();
   if (calls_) deadline = std::min(deadline, calls_->get_next_deadline());
   if (has_started) deadline = std::min(deadline, state_.origin + schedule_.get_next_time());
+  if (!stopped_phones_.empty())
+    deadline = std::min(deadline, state_.origin + stopped_phones_.begin()->first);
   return deadline;
 }
 
@@ -227,6 +239,24 @@ void LaneRunner::schedule_for_phones(const Event& event, checker::Interval inter
         handler(time, candidates.back());
         candidates.pop_back();
       });
+}
+
+void LaneRunner::restart_phone(std::uint32_t phone_index, Duration stopped_duration) {
+  std::optional<client::SavedFlow> saved = fleet_.save_flow(phone_index);
+  if (!saved) return;
+  const RunTime start_time = net::read_monotonic_time() - state_.origin + stopped_duration;
+  if (stopped_duration == 0s) return resume_phone(start_time, phone_index, *saved);
+  fleet_.close_phone(phone_index, start_time);
+  stopped_phones_.emplace(start_time, std::pair(phone_index, *std::move(saved)));
+}
+
+// The first message leaves with the first keepalives.
+void LaneRunner::resume_phone(RunTime time, std::uint32_t phone_index,
+                              const client::SavedFlow& saved) {
+  fleet_.resume_phone(phone_index, saved);
+  if (state_.scenario.traffic.rates_per_s[Direction::kUplink] == 0) return;
+  traffic_.queue_message(time, Direction::kUplink, phone_index);
+  traffic_.send_queued_messages();
 }
 
 // A phone leaves only between messages, so every message that was sent must still be delivered.

@@ -41,6 +41,8 @@ class LaneRunner {
   // Invokes `handler` for this lane's share of the event's phones, evenly over `interval`.
   void schedule_for_phones(const Event& event, checker::Interval interval,
                            std::function<void(RunTime, std::uint32_t phone_index)> handler);
+  void restart_phone(std::uint32_t phone_index, Duration stopped_duration);
+  void resume_phone(RunTime time, std::uint32_t phone_index, const client::SavedFlow& saved);
   void churn_phone();
 
   LaneState state_;
@@ -49,6 +51,8 @@ class LaneRunner {
   TrafficSource traffic_;
   ArrivalSchedule schedule_;
   PhoneFaults phone_faults_;
+  // The index and the state of each phone that will resume, by that time.
+  std::multimap<RunTime, std::pair<std::uint32_t, client::SavedFlow>> stopped_phones_;
   std::optional<CallLane> calls_;
   std::list<StalledConnections> stalled_connections_;
   RunTime next_lag_sample_time_{};

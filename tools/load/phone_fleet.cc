@@ -64,6 +64,11 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   }
 
   const client::ClientStatus status = client.get_status();
+  if (phones_[phone_index].is_resuming && status.connectivity == client::Connectivity::kConnected) {
+    phones_[phone_index].is_resuming = false;
+    state_.record.resumption_delay.add_value(now_ -
+                                             resumption_times_.extract(phone_index).mapped());
+  }
   if (is_ready(phone_index) &&
       status.serving_address == state_.context.proxy_addresses[serving_proxies_[phone_index]]) {
     return;
@@ -231,11 +236,11 @@ void PhoneFleet::ignore_fragments(std::uint32_t phone_index) {
   phones_[phone_index].ignores_fragments = true;
 }
 
-void PhoneFleet::close_phone(std::uint32_t phone_index) {
+void PhoneFleet::close_phone(std::uint32_t phone_index, RunTime end) {
   withdraw_phone(phone_index);
   call_client(phone_index, [this](client::Client& client) { client.close_flow(now_); });
   timers_.set_deadline(phone_index, kNoDeadline);
-  start_link_outage(phone_index, checker::kNever);
+  start_link_outage(phone_index, end);
   state_.routes.record_flow_end(phone_index, now_ - state_.origin);
 }
 
@@ -269,6 +274,42 @@ void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
   phone.is_withdrawn = false;
   state_.connections.start_waiting(phone_index, net::read_monotonic_time() - state_.origin);
   start_client(phone_index);
+}
+
+std::optional<client::SavedFlow> PhoneFleet::save_flow(std::uint32_t phone_index) const {
+  const Phone& phone = phones_[phone_index];
+  if (!is_ready(phone_index) ||
+      get_random_bits(phone.client->get_status().flow_id) != phone.flow.key) {
+    return std::nullopt;
+  }
+  return phone.client->save_flow({net::read_monotonic_time(), net::read_wall_time()});
+}
+
+void PhoneFleet::resume_phone(std::uint32_t phone_index, const client::SavedFlow& saved) {
+  Phone& phone = phones_[phone_index];
+  const client::DeviceTime now{net::read_monotonic_time(), net::read_wall_time()};
+  phone.is_withdrawn = false;
+  if (!is_ready(phone_index)) ++ready_count_;
+  serving_proxies_[phone_index] = 0;  // Until call_client() sets it.
+  ++state_.record.counters[Counter::kResumptions];
+  ++phone.client_generation;
+  phone.nat = generate_nat();
+  phone.flow.next_sequence_number = 0;
+  phone.is_resuming = true;
+  const Duration one_way_delay = get_one_way_delay(phone_index);
+  resumption_times_[phone_index] = now.monotonic + 4 * one_way_delay;
+  owners_by_flow_[phone.flow.key] = {phone_index, one_way_delay};
+  const checker::ListedProxies listed = list_proxies(state_.context, saved.grant.routes);
+  state_.control_rates.reset_phone(phone_index);
+  state_.control_rates.record_flow(phone_index, now.monotonic, listed);
+  state_.routes.record_flow(phone_index, now.monotonic - state_.origin, listed,
+                            phone.nat.get_timeout());
+
+  client::ClientOutput& output = *this;
+  phone.client.emplace(state_.context.client_options, state_.random, output);
+  call_client(phone_index, [&](client::Client& client) {
+    record_note(client.resume_flow(now, saved) ? "flow resumed" : "saved flow expired");
+  });
 }
 
 void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
@@ -384,7 +425,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   Phone& phone = phones_[phone_index];
   if (phone.previous_flow) owners_by_flow_.erase(phone.previous_flow->key);
   if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
-  phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
+  phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = {result->secret}};
   owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
   const MonotonicTime now = net::read_monotonic_time();
   const checker::ListedProxies listed = list_proxies(state_.context, result->grant.routes);

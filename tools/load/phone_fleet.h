@@ -53,8 +53,8 @@ class PhoneFleet final : private client::ClientOutput {
   void start_link_outage(std::uint32_t phone_index, RunTime end);
   // The phone keeps its routes alive, but neither receives nor acknowledges a message.
   void ignore_fragments(std::uint32_t phone_index);
-  // Closes the flow, and leaves the phone withdrawn and offline.
-  void close_phone(std::uint32_t phone_index);
+  // Closes the flow, and leaves the phone withdrawn, and offline until `end`.
+  void close_phone(std::uint32_t phone_index, RunTime end = checker::kNever);
   void rebind_phone(std::uint32_t phone_index);
   // Makes a phone not ready, until one of the next three methods is called.
   void withdraw_phone(std::uint32_t phone_index);
@@ -62,6 +62,10 @@ class PhoneFleet final : private client::ClientOutput {
   void restore_phone(std::uint32_t phone_index);
   // Drops the flow without closing it, and handshakes again as the same endpoint.
   void reconnect_phone(std::uint32_t phone_index);
+  // Returns nothing unless the phone is ready, and has just one flow.
+  [[nodiscard]] std::optional<client::SavedFlow> save_flow(std::uint32_t phone_index) const;
+  // Replaces the client with one that resumes `saved` behind a new NAT. It is ready at once.
+  void resume_phone(std::uint32_t phone_index, const client::SavedFlow& saved);
   // Ends the phone, and starts a new endpoint under its index.
   void replace_phone(std::uint32_t phone_index, bool closes_flow);
 
@@ -84,7 +88,7 @@ class PhoneFleet final : private client::ClientOutput {
   struct FlowState {
     std::uint64_t key = 0;  // The random bits of the flow ID.
     std::uint64_t next_sequence_number = 0;
-    SecretKey secret;
+    checker::FlowSecret secret;
   };
 
   // The delay is a copy of the NAT's, so that receiving a keepalive reply does not read the phone.
@@ -101,6 +105,7 @@ class PhoneFleet final : private client::ClientOutput {
     bool is_withdrawn : 1 = false;
     bool has_link_outage : 1 = false;  // Saves the lookup in the route ledger for other phones.
     bool ignores_fragments : 1 = false;
+    bool is_resuming : 1 = false;  // It has an entry in `resumption_times_`.
     FlowState flow;
     std::unique_ptr<FlowState> previous_flow;
     std::optional<client::Client> client;
@@ -164,6 +169,8 @@ class PhoneFleet final : private client::ClientOutput {
   // By phone index and message number.
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint64_t>, checker::MessageIndex>
       pending_sends_;
+  // When each resuming phone would have its first route if only the network delayed it.
+  absl::flat_hash_map<std::uint32_t, MonotonicTime> resumption_times_;
   std::size_t ready_count_ = 0;
   checker::CapturedDatagram latest_uplink_;
 

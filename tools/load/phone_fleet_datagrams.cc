@@ -13,6 +13,12 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
   FlowState* const flow = find_flow(current_index_, header.flow_id);
   if (!proxy_index || flow == nullptr) return;
 
+  const bool is_new_process = flow->next_sequence_number == 0;
+  const ClientEpoch previous_epoch = std::exchange(flow->secret.client_epoch, header.client_epoch);
+  if (is_new_process && previous_epoch == header.client_epoch && header.sequence_number != 1) {
+    state_.record.add_violation("P3: a phone reused a client epoch (I2)",
+                                fmt::format("flow {}", to_string(header.flow_id)));
+  }
   if (header.sequence_number < flow->next_sequence_number) {
     state_.record.add_violation("P3: a phone reused a sequence number (I2)",
                                 fmt::format("flow {}, sequence number {}",

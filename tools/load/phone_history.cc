@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/quote.h"
-#include "checker/datagram_decryption.h"
 
 namespace sigedge::load {
 namespace {
@@ -75,7 +74,7 @@ FrameList decrypt_with_route_key(ByteView content, const DatagramHeader& header,
 }  // namespace
 
 void PhoneHistory::record_datagram(std::uint32_t phone_index, RunTime time, Datagram datagram,
-                                   ByteView content, const SecretKey& flow_secret,
+                                   ByteView content, const checker::FlowSecret& flow_secret,
                                    const client::RouteTable* routes) {
   if (time < 0s) return;
   const DatagramHeader header = *decode_datagram_header(content);

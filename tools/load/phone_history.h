@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "checker/datagram_decryption.h"
 #include "client/route_table.h"
 #include "load/generator_context.h"
 
@@ -33,7 +34,7 @@ class PhoneHistory {
   // Each of these ignores a negative `time`.
   // `datagram` needs only its first three fields. `routes` may be null.
   void record_datagram(std::uint32_t phone_index, RunTime time, Datagram datagram, ByteView content,
-                       const SecretKey& flow_secret, const client::RouteTable* routes);
+                       const checker::FlowSecret& flow_secret, const client::RouteTable* routes);
   // Ignores routes that have not changed.
   void record_routes(std::uint32_t phone_index, RunTime time, const client::RouteTable& routes);
   // `text` and `detail` must have static storage.

@@ -2,13 +2,12 @@
 
 #include <absl/hash/hash.h>
 
-#include "checker/datagram_decryption.h"
-
 namespace sigedge::load {
 namespace {
 
 // These sizes save the decryption of most datagrams.
-constexpr std::size_t kCloseSize = kDatagramOverhead + kFrameHeaderSize;
+constexpr std::size_t kMaxCloseSize =
+    kDatagramOverhead + kResumedHeaderExtensionSize + kFrameHeaderSize;
 constexpr std::size_t kMinAckSize = kDatagramOverhead + kFrameHeaderSize + 24;
 
 bool has_message_frame(const FrameList& frames) {
@@ -17,7 +16,7 @@ bool has_message_frame(const FrameList& frames) {
 
 }  // namespace
 
-bool carries_message(const SecretKey& flow_secret, ByteView datagram) {
+bool carries_message(const checker::FlowSecret& flow_secret, ByteView datagram) {
   if (datagram.size() < kMinAckSize) return false;
   // Only an MTU probe is a large datagram without a fragment.
   if (datagram.size() >= kMinFirstFragmentSize && datagram.size() < kMaxDatagramSize) return true;
@@ -25,9 +24,9 @@ bool carries_message(const SecretKey& flow_secret, ByteView datagram) {
   return has_message_frame(checker::decrypt_frames(flow_secret, datagram, buffer));
 }
 
-UplinkKind classify_uplink(const SecretKey& flow_secret, ByteView datagram) {
+UplinkKind classify_uplink(const checker::FlowSecret& flow_secret, ByteView datagram) {
   PlaintextBuffer buffer;
-  if (datagram.size() == kCloseSize &&
+  if (datagram.size() <= kMaxCloseSize &&
       find_frame<CloseFrame>(checker::decrypt_frames(flow_secret, datagram, buffer)) != nullptr) {
     return UplinkKind::kClose;
   }
@@ -43,7 +42,7 @@ checker::ListedProxies list_proxies(const GeneratorContext& context, const Route
 }
 
 std::optional<checker::RouteEvidence> read_route_evidence(const GeneratorContext& context,
-                                                          const SecretKey& flow_secret,
+                                                          const checker::FlowSecret& flow_secret,
                                                           const Transit& transit) {
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, transit.datagram, buffer);

@@ -1,6 +1,7 @@
 // Reads from a phone's datagrams what the checks of P2 and P8 need.
 #pragma once
 
+#include "checker/datagram_decryption.h"
 #include "checker/route_evidence.h"
 #include "load/delay_line.h"
 #include "load/generator_context.h"
@@ -13,13 +14,13 @@ inline constexpr std::size_t kMinFirstFragmentSize = 250;
 enum class UplinkKind : std::uint8_t { kMessage, kClose, kOtherControl };
 
 // Returns whether `datagram` has a fragment or an acknowledgement.
-bool carries_message(const SecretKey& flow_secret, ByteView datagram);
-UplinkKind classify_uplink(const SecretKey& flow_secret, ByteView datagram);
+bool carries_message(const checker::FlowSecret& flow_secret, ByteView datagram);
+UplinkKind classify_uplink(const checker::FlowSecret& flow_secret, ByteView datagram);
 
 checker::ListedProxies list_proxies(const GeneratorContext& context, const RouteList& routes);
 // Returns nothing if the downlink datagram of `transit` is not authentic.
 std::optional<checker::RouteEvidence> read_route_evidence(const GeneratorContext& context,
-                                                          const SecretKey& flow_secret,
+                                                          const checker::FlowSecret& flow_secret,
                                                           const Transit& transit);
 
 }  // namespace sigedge::load

@@ -170,6 +170,8 @@ checker::Expectations read_expectations(const ConfigValue& table, Duration run_d
       .max_disconnected_phones = read_optional_count(table["max_disconnected_phones"]),
       .min_takeover_samples = read_optional_count(table["min_takeover_samples"]).value_or(0),
       .min_handshakes_refused = read_optional_count(table["min_handshakes_refused"]).value_or(0),
+      .min_resumptions = read_optional_count(table["min_resumptions"]).value_or(0),
+      .max_resumption_delay = read_optional_duration(table["max_resumption_delay_ms"]),
       .min_goodput_percent = read_optional_number(table["min_goodput_percent"]),
       .max_rss_growth_percent = read_optional_number(table["max_rss_growth_percent"]),
       .max_packet_rate_ratio = read_optional_number(table["max_packet_rate_ratio"]),

@@ -33,6 +33,7 @@ enum class Action : std::uint8_t {
   kSurge,
   kRebind,
   kReconnect,
+  kResume,
   kReregister,
   kHandshakeFlood,
   kReplayFlood,
@@ -76,6 +77,7 @@ struct Event {
   Duration queue_delay{};  // For which a limited link holds its excess before it drops any.
   double factor = 1;
   double core_fraction = 0;
+  Duration stopped_duration{};  // Of each phone of kResume.
   DurationRange gap_duration{};
   bool is_overload = false;  // The checker takes `nodes` to be overloaded for `duration`.
 

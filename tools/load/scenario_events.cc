@@ -32,6 +32,7 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"surge", Action::kSurge},
     {"rebind", Action::kRebind},
     {"reconnect", Action::kReconnect},
+    {"resume", Action::kResume},
     {"reregister", Action::kReregister},
     {"handshake_flood", Action::kHandshakeFlood},
     {"replay_flood", Action::kReplayFlood},
@@ -188,6 +189,9 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       if (!scenario.calls) table["action"].reject("an action that needs no [calls] table");
       [[fallthrough]];
     case Action::kReconnect:
+    case Action::kResume:
+      if (event.action == Action::kResume)
+        event.stopped_duration = table["stopped_s"].read_duration(0s, scenario.duration - time, 0s);
       if (table["target"].is_present()) table["target"].reject("none, or listeners");
       event.duration = table["duration_s"].read_duration(0s, 24h, 0s);
       [[fallthrough]];
