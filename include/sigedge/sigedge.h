@@ -216,8 +216,9 @@ SIGEDGE_API size_t sigedge_save_state(sigedge_client* client,
 
 /* Continues a saved flow without a handshake. Call it before the first sigedge_process(). Any state
  * is safe, also an old one or one that another client uses. If it is damaged, expired, or of
- * another service name, instance, certificate or user, sets `error` as sigedge_open() does, and the
- * client handshakes. It also does that if no proxy answers within 5 to 7 s, as after a revocation.
+ * another service name, instance, authority, certificate or user, sets `error` as sigedge_open()
+ * does, and the client handshakes. It also does that if no proxy answers within 5 to 7 s, as after
+ * a revocation.
  */
 SIGEDGE_API bool sigedge_resume(sigedge_client* client, const void* state, size_t size, char* error,
                                 size_t error_size);

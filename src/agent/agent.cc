@@ -41,7 +41,7 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
   const SecretKey device_key(compute_sha256(
       {to_byte_view("sigedge device"), handshake.instance.bytes, to_byte_view(identity)}));
   connection_options.waits_for_names = true;
-  connection_options.handshake.user = read_token_owner(config.token_path);
+  connection_options.find_token_owner = find_token_owner;
   const auto is_own_contact = [device_key](const sip::Uri& contact) {
     return sip::restore_host_alias(device_key, contact.host_port).has_value();
   };

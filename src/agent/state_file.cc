@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "net/clock.h"
 #include "net/file.h"
 #include "net/socket.h"
 #include "service/log.h"
@@ -20,9 +21,16 @@ constexpr Duration kRetryDelay = 5s;
 
 }  // namespace
 
-Result<> check_state_path(const std::string& path) {
+Result<> check_state_path(const AgentConfig& config, const std::string& config_path) {
+  const std::string& path = config.state_path;
   if (path.empty()) return {};
   std::error_code error;
+  for (const std::string& input_path : {config_path, config.tls.certificate, config.tls.key,
+                                        config.tls.authority, config.token_path}) {
+    if (std::filesystem::equivalent(path, input_path, error)) {
+      return make_error("cannot use --state-file {}: the agent reads it as {}", path, input_path);
+    }
+  }
   const std::filesystem::file_status status = std::filesystem::status(path, error);
   if (exists(status) && !is_regular_file(status)) {
     return make_error("cannot use --state-file {}: it is not a regular file", path);
@@ -34,10 +42,8 @@ Result<> check_state_path(const std::string& path) {
   return {};
 }
 
-std::string read_token_owner(const std::string& token_path) {
-  const Result<std::string> token = net::read_text_file(token_path);
-  if (!token) return {};
-  const std::vector<std::string> parts = absl::StrSplit(*token, '.');
+std::string find_token_owner(std::string_view token) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(token), '.');
   std::string payload;
   if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[1], &payload)) return {};
   auto claims = nlohmann::json::parse(payload, nullptr, /*allow_exceptions=*/false);
@@ -56,7 +62,22 @@ StateFile::StateFile(net::EventLoop& loop, std::string path, client::Connection&
   } else {
     service::log_warning("cannot resume the saved flow",
                          {{"path", path_}, {"error", result.error()}});
+    if (!state || !(state->starts_with(client::kSavedFlowPrefix) ||
+                    client::kSavedFlowPrefix.starts_with(*state)))
+      preserve_foreign_file();
   }
+}
+
+// A file without the prefix may be damaged state, or one that was named by mistake.
+void StateFile::preserve_foreign_file() {
+  const std::string new_path =
+      fmt::format("{}.invalid-{}", path_, net::read_wall_time().time_since_epoch().count());
+  if (rename(path_.c_str(), new_path.c_str()) == 0) {
+    return service::log_warning("renamed the file, which is no saved flow", {{"path", new_path}});
+  }
+  service::log_warning("cannot rename the file, so no flow is saved",
+                       {{"path", path_}, {"error", net::describe_errno(errno)}});
+  path_.clear();
 }
 
 void StateFile::handle_status_change() {
@@ -66,7 +87,7 @@ void StateFile::handle_status_change() {
 
 void StateFile::write_state() {
   const client::ClientStatus status = connection_.get_status();
-  if (status.connectivity != client::Connectivity::kConnected) return;
+  if (path_.empty() || status.connectivity != client::Connectivity::kConnected) return;
   saved_flow_id_ = status.flow_id;
   const Bytes state = connection_.save_flow();
   if (state.empty()) {

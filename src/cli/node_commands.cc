@@ -50,7 +50,7 @@ Result<> run_agent(const NodeArguments& arguments) {
     result = override_address("--admin-listen", arguments.admin_address, config->admin_address);
   }
   config->state_path = arguments.state_path;
-  if (result) result = agent::check_state_path(config->state_path);
+  if (result) result = agent::check_state_path(*config, arguments.config_path);
   return result && !arguments.check_only ? agent::run_agent(*config) : result;
 }
 

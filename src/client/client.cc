@@ -299,6 +299,11 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
   gateway_name_ = make_gateway_name(current_flow_->get_route_table(), transmission);
 }
 
+bool Client::admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*peer*/,
+                                  int previous_timeout_count, bool /*is_overdue*/) {
+  return previous_timeout_count != 0 || !current_flow_ || !current_flow_->awaits_held_frames();
+}
+
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {
   if (current_flow_)
     current_flow_->send_fragment(transmission_time_, proxy_id, frame, gateway_name_);

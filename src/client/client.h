@@ -95,6 +95,8 @@ class Client final : private SenderLink {
   std::optional<AdmissionLevel> get_admission_level(MonotonicTime now, const EndpointId& peer,
                                                     ProxyId proxy_id, bool is_forwarded) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
+  bool admit_retransmission(MonotonicTime now, const EndpointId& peer, int previous_timeout_count,
+                            bool is_overdue) override;
   void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;

@@ -22,6 +22,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
       : loop_(loop),
         callbacks_(std::move(callbacks)),
         token_path_(std::move(options.token_path)),
+        find_token_owner_(std::move(options.find_token_owner)),
         resolver_(std::move(resolver)),
         udp_carrier_(loop,
                      [this](ByteView datagram, IpVersion ip_version) {
@@ -139,7 +140,14 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const TokenRequested& event) {
     if (token_path_.empty()) return callbacks_.on_token_request(event);
-    session_.provide_token(start_input(), net::read_text_file(token_path_));
+    session_.provide_token(start_input(), read_token());
+  }
+
+  // The file can change its owner, to whom saved state is bound.
+  Result<std::string> read_token() {
+    Result<std::string> token = net::read_text_file(token_path_);
+    if (find_token_owner_) session_.set_user(token ? find_token_owner_(*token) : "");
+    return token;
   }
 
   void perform_event(const SendDatagram& event) {
@@ -179,6 +187,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
   net::EventLoop& loop_;
   ConnectionCallbacks callbacks_;
   std::string token_path_;
+  decltype(ConnectionOptions::find_token_owner) find_token_owner_;
   ProxyResolver resolver_;
   UdpCarrier udp_carrier_;
   TcpStreams tcp_streams_;
@@ -219,6 +228,7 @@ void Connection::abandon_flow() {
 }
 
 Result<> Connection::resume_flow(ByteView state) {
+  if (!state_->token_path_.empty()) std::ignore = state_->read_token();
   return state_->session_.resume_flow({state_->start_input(), net::read_wall_time()}, state);
 }
 

@@ -19,6 +19,8 @@ struct ConnectionOptions {
   bool waits_for_names = false;
   BindingQueryFactory create_binding_query;  // See Session::set_binding_query().
   std::string token_path;                    // If not empty, each token is read from this file.
+  // Returns HandshakeOptions::user for a token of that file. Optional.
+  std::function<std::string(std::string_view token)> find_token_owner;
 };
 
 // Each is optional, and may call or destroy the Connection.

@@ -156,6 +156,7 @@ void Flow::add_rtt_sample(ProxyId proxy_id, Duration rtt) {
 void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
   if (!paths_.get_search().is_silent()) probe_addresses_ = std::vector<ProbeAddress>();
   paths_.send_due_datagrams(now, has_pending_messages, *this);
+  if (try_remaining_routes()) paths_.send_due_datagrams(now, has_pending_messages, *this);
 }
 
 void Flow::record_verdict(const SocketAddress& address, bool is_admission) {

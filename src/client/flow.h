@@ -65,6 +65,9 @@ class Flow final : private PathOutput {
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
   [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
+  // Returns whether a proxy holds a resumed flow's first acknowledgements until an answer arrives
+  // that is on its way.
+  [[nodiscard]] bool awaits_held_frames() const;
   // Returns when to replace a resumed flow that no proxy has answered, or else kNoDeadline.
   [[nodiscard]] MonotonicTime get_resumption_deadline() const { return resumption_deadline_; }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
@@ -104,6 +107,8 @@ class Flow final : private PathOutput {
 
   // flow_resumption.cc.
   void record_resumption_support(ProxyId planner_id, const RoutePlanFrame& plan);
+  // Returns whether it has requested a keepalive.
+  bool try_remaining_routes();
   void skip_sequence_numbers(std::uint64_t count);
 
   // flow_clock.cc: cluster time.

@@ -95,6 +95,26 @@ void Flow::handle_sequence_floor(MonotonicTime now, ProxyId proxy_id,
   paths_.record_network_change(now, random);
 }
 
+// A saved list is older than a grant's, so its proxies are likelier to have failed than the
+// carrier.
+bool Flow::try_remaining_routes() {
+  if (resumption_deadline_ == kNoDeadline || !paths_.get_search().is_silent()) return false;
+  bool has_requested = false;
+  for (Route& route : routes_) {
+    if (std::exchange(route.is_planned, true)) continue;
+    route.path.request_keepalive(Priority::kNeeded);
+    has_requested = true;
+  }
+  return has_requested;
+}
+
+bool Flow::awaits_held_frames() const {
+  return sealer_.get_client_epoch() != ClientEpoch{} && !paths_.has_connected() &&
+         std::ranges::any_of(routes_, [](const Route& route) {
+           return route.path.challenge_token && route.path.timeout_count == 0;
+         });
+}
+
 // A proxy that has just started also withholds the flag, so that alone is no reason to renew.
 void Flow::record_resumption_support(ProxyId planner_id, const RoutePlanFrame& plan) {
   planner_id_ = planner_id;

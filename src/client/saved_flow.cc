@@ -7,8 +7,7 @@
 namespace sigedge::client {
 namespace {
 
-// The last byte is the version.
-constexpr std::string_view kSavedFlowPrefix = "sigedge flow\x01";
+constexpr std::uint8_t kSavedFlowVersion = 1;
 constexpr Duration kMaxClockDisagreement = 1s;
 
 void write_address(ByteWriter& writer, const SocketAddress& address) {
@@ -65,6 +64,7 @@ Bytes encode_saved_flow(const SavedFlow& flow, const Digest& owner) {
   state.reserve(kMaxSavedFlowSize);
   ByteWriter writer(state);
   writer.write_bytes(to_byte_view(kSavedFlowPrefix));
+  writer.write_u8(kSavedFlowVersion);
   writer.write_bytes(owner);
   write_sized_bytes(writer, encode_flow_response(flow.grant));
   writer.write_bytes(flow.secret.get_bytes());
@@ -81,7 +81,7 @@ Bytes encode_saved_flow(const SavedFlow& flow, const Digest& owner) {
 
 Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
   if (!to_string_view(state).starts_with(kSavedFlowPrefix) || state.size() > kMaxSavedFlowSize) {
-    return make_error("the state of {} bytes is not a saved flow of this version", state.size());
+    return make_error("the state of {} bytes is not a saved flow", state.size());
   }
   const ByteView content = state.first(state.size() - std::min(state.size(), sizeof(Digest)));
   if (!is_equal_in_constant_time(compute_sha256({content}), state.subspan(content.size()))) {
@@ -89,9 +89,12 @@ Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
   }
   ByteReader reader(content);
   reader.read_bytes(kSavedFlowPrefix.size());
+  if (const int version = reader.read_u8(); version != kSavedFlowVersion) {
+    return make_error("the saved flow has version {}, expected {}", version, kSavedFlowVersion);
+  }
   if (reader.read_array<sizeof(Digest)>() != owner) {
     return make_error(
-        "the flow was saved with another service name, instance, certificate or user");
+        "the flow was saved with another service name, instance, authority, certificate or user");
   }
   const std::optional<FlowResponse> response = decode_flow_response(read_sized_bytes(reader));
   const auto* grant = response ? std::get_if<FlowGrant>(&*response) : nullptr;

@@ -10,6 +10,7 @@
 namespace sigedge::client {
 
 inline constexpr std::size_t kMaxSavedFlowSize = 1024;
+inline constexpr std::string_view kSavedFlowPrefix = "sigedge flow";
 
 // One instant on the two clocks of the device. Only the wall clock outlasts a reboot.
 struct DeviceTime {

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "client/authority_digest.h"
 #include "client/certificate_expiry.h"
 #include "client/token.h"
 #include "protocol/datagram.h"
@@ -41,8 +42,7 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
       client_(std::make_unique<Client>(options_, random, static_cast<ClientOutput&>(*this))) {}
 
 Result<> Session::resume_flow(const DeviceTime& now, ByteView state) {
-  std::string serial = handshake_options_.tls_context->get_certificate_info().serial;
-  const Result<Digest> owner = compute_state_owner(serial);
+  const Result<Digest> owner = compute_state_owner();
   if (!owner) return owner.error();
   const Result<SavedFlow> saved = decode_saved_flow(state, *owner);
   if (!saved) return saved.error();
@@ -54,19 +54,16 @@ Result<> Session::resume_flow(const DeviceTime& now, ByteView state) {
       options_.proxy_addresses.push_back(entry.address);
   }
   identity_ = saved->grant.identity;
-  certificate_serial_ = std::move(serial);
+  certificate_serial_ = handshake_options_.tls_context->get_certificate_info().serial;
   record_grant(saved->grant, saved->estimate_cluster_time(now));
   return {};
 }
 
-// The flow that a new certificate is about to replace is saved as that of the previous one.
 Bytes Session::save_flow(const DeviceTime& now) const {
   std::optional<SavedFlow> saved = client_->save_flow(now);
-  const Result<Digest> owner = compute_state_owner(
-      connected_credentials_ ? connected_credentials_->first : certificate_serial_);
-  if (!saved || !owner) return {};
+  if (!saved || !state_owners_.contains(saved->grant.flow_id)) return {};
   saved->grant.identity = identity_;
-  return encode_saved_flow(*saved, *owner);
+  return encode_saved_flow(*saved, state_owners_.at(saved->grant.flow_id));
 }
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
@@ -341,18 +338,24 @@ void Session::deliver_message(ByteView content) {
   deliver_isolated_message(call_isolator_.isolate_message(content));
 }
 
-Result<Digest> Session::compute_state_owner(std::string_view certificate_serial) const {
+Result<Digest> Session::compute_state_owner() const {
   const HandshakeOptions& options = handshake_options_;
-  const bool has_certificate = options.tls_context->has_certificate();
-  if (!has_certificate && options.user.empty()) {
+  const net::TlsContext& context = *options.tls_context;
+  if (!context.has_certificate() && options.user.empty()) {
     return Error{"user is not set, expected the name of the tokens' owner"};
   }
-  const std::string names = fmt::format("{}\n{}\n{}", options.service_name, certificate_serial,
-                                        has_certificate ? identity_ : options.user);
-  return compute_sha256({options.instance.bytes, to_byte_view(names)});
+  const net::CertificateInfo certificate = context.get_certificate_info();
+  const std::string names =
+      fmt::format("{}\n{}\n{}", options.service_name, certificate.serial,
+                  context.has_certificate() ? certificate.identity : options.user);
+  return compute_sha256(
+      {options.instance.bytes, compute_authority_digest(context), to_byte_view(names)});
 }
 
 void Session::record_grant(const FlowGrant& grant, ClusterTime cluster_time) {
+  std::erase_if(state_owners_,
+                [&](const auto& entry) { return entry.first != get_status().flow_id; });
+  if (const Result<Digest> owner = compute_state_owner()) state_owners_[grant.flow_id] = *owner;
   keepalive_interval_ = grant.keepalive.interval;
   if (!has_reported_expiry_ && handshake_options_.tls_context->has_certificate()) {
     expiry_report_deadline_ =

@@ -45,6 +45,8 @@ class Session final : private ClientOutput {
   // Continues the flow of an earlier process. Call it before the first handle_timeout(). If it
   // fails, nothing changes, and the Session handshakes.
   Result<> resume_flow(const DeviceTime& now, ByteView state);
+  // Replaces HandshakeOptions::user for the flows of later grants.
+  void set_user(std::string user) { handshake_options_.user = std::move(user); }
   // Returns the secret state for resume_flow(), or nothing if the flow cannot be resumed.
   [[nodiscard]] Bytes save_flow(const DeviceTime& now) const;
 
@@ -139,7 +141,7 @@ class Session final : private ClientOutput {
   void deliver_message(ByteView content) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
-  [[nodiscard]] Result<Digest> compute_state_owner(std::string_view certificate_serial) const;
+  [[nodiscard]] Result<Digest> compute_state_owner() const;
   void record_grant(const FlowGrant& grant, ClusterTime cluster_time);
   void deliver_isolated_message(Bytes message);
   void send_internal_messages();
@@ -180,7 +182,8 @@ class Session final : private ClientOutput {
   // Another identity is another endpoint, which registrations and pending messages do not address.
   // With a token, it is empty until the first grant.
   std::string identity_;
-  std::string certificate_serial_;  // Of the newest flow.
+  std::map<FlowId, Digest> state_owners_;  // Of the current and the newest flow, at their grants.
+  std::string certificate_serial_;         // Of the newest flow.
   // The certificate's serial number and requested_renewal_count, when a flow was last connected.
   std::optional<std::pair<std::string, std::uint32_t>> connected_credentials_;
 

@@ -24,7 +24,7 @@ bool Worker::handle_candidate_frames(Flow& flow, const DatagramHeader& header,
   }
   FrameList reply;
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    reply = relay_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
+    reply = submit_uplink_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
   }
   if (find_frame<CloseFrame>(frames) != nullptr) return false;
   if (header.sequence_number == client_epochs_.get_candidate_highest(flow)) {

@@ -102,6 +102,9 @@ def test_library_resumes_with_a_message_that_it_has_before_any_reply(cluster, co
             check_both_directions(phone, core, binding)
     with pytest.raises(ValueError, match="another service name, instance"):
         LibraryPhone(cluster, instance="other").resume_flow(state)
+    other_authority = cluster.credential_directory / "phone-ca.crt"
+    with pytest.raises(ValueError, match="authority"):
+        LibraryPhone(cluster, instance="app", authority=other_authority).resume_flow(state)
 
 
 def test_forked_copy_of_a_resumed_client_fails(cluster):
@@ -152,10 +155,12 @@ def test_portable_client_resumes(cluster, core, ports, tmp_path, platform):
 
 def test_state_of_a_token_is_only_for_its_user(cluster, core, issuer, ports, tmp_path):
     token_path = tmp_path / "user.jwt"
+    token_path.write_text(issuer.make_token("sip:bob@sigedge.test", exp=1))
+    config_path = cluster.write_token_agent_config(token_path)
+    agent = cluster.start_agent(config_path=config_path, wait=False, state_path=tmp_path / "state")
+    agent.wait_for_log("expired")
     token_path.write_text(issuer.make_token("sip:alice@sigedge.test"))
-    agent = cluster.start_agent(
-        config_path=cluster.write_token_agent_config(token_path), state_path=tmp_path / "state"
-    )
+    agent.wait_until_ready()
     with SipSocket(ports.allocate_address(), Peer(agent.address)) as phone:
         for name, expected_count in [("alice", 0), ("bob", 1)]:
             token_path.write_text(issuer.make_token(f"sip:{name}@sigedge.test"))
@@ -189,7 +194,12 @@ def test_damaged_state_leads_to_a_handshake_and_is_replaced(cluster, tmp_path):
         assert stat.S_IMODE(state_path.stat().st_mode) == 0o600
     agent.restart()
     assert count_flows(agent) == 0
-    for path, expected_error in [(tmp_path, "not a regular file"), (tmp_path / "a/b", "directory")]:
+    assert [path.read_bytes() for path in tmp_path.glob("state.*")] == [b"x" * 9999]
+    for path, expected_error in [
+        (tmp_path, "not a regular file"),
+        (tmp_path / "a/b", "directory"),
+        (cluster.credential_directory / "phone.key", "the agent reads it"),
+    ]:
         command = [SIGEDGE, "agent", "--config", cluster.agent_config_path, "--state-file", path]
         assert expected_error in run_command(*command, expected_status=1).stderr
 

@@ -39,7 +39,7 @@ set(sources
   net/certificate net/external_key net/signing_task net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
   client/path_carrier client/path_model client/path_ranking client/path_search
-  client/handshake client/nat64 client/route_table client/flow_resumption client/saved_flow
+  client/handshake client/nat64 client/route_table client/authority_digest client/flow_resumption client/saved_flow
   client/session
   client/library/conversions client/library/failure_guard client/library/session_api)
 if(WIN32)

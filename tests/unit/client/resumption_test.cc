@@ -126,6 +126,30 @@ TEST_F(ResumptionTest, MessageWaitsForTheClusterTimeIfTheDevicesClocksDisagree) 
   }
 }
 
+TEST_F(ResumptionTest, DoesNotResendWhileAProxyHoldsTheAcknowledgement) {
+  ASSERT_TRUE(restart_client(1h, 1h));
+  ASSERT_TRUE(client_->send_message(now_, Bytes(1)));
+  advance_time(200ms);
+  send_reply({PathChallengeFrame{1}});
+  advance_time(400ms);
+  EXPECT_EQ(client_->get_retransmission_count(), 0);
+  advance_time(1s);
+  EXPECT_GT(client_->get_retransmission_count(), 0);
+}
+
+TEST_F(ResumptionTest, TriesTheThirdRouteAtTheFirstTimeout) {
+  for (const std::uint8_t number : {2, 3}) {
+    saved_.grant.routes.entries.push_back({ProxyId{number}, {.port = number}, Epoch{{number}}});
+  }
+  saved_.routes.resize(3);
+  ASSERT_TRUE(restart_client(1h, 1h));
+  EXPECT_EQ(uplinks_.size(), 2);
+  advance_time(750ms);
+  EXPECT_EQ(std::ranges::count(uplinks_, Epoch{{3}},
+                               [](const Uplink& uplink) { return uplink.header.epoch; }),
+            1);
+}
+
 TEST_F(ResumptionTest, HandshakesAtOnceIfTheFlowHasExpired) {
   EXPECT_FALSE(restart_client(6h, 6h));
   client_->handle_timeout(now_);
