@@ -18,7 +18,9 @@ struct ListenerLaneState {
   }
   [[nodiscard]] RunTime read_time() const { return to_run_time(net::read_monotonic_time()); }
   void add_violation(const std::string& rule) {
-    record.add_violation(rule, fmt::format("at {:.3f} s", checker::to_seconds(read_time())));
+    record.add_violation(rule, origin == kNoDeadline
+                                   ? "before time 0"
+                                   : fmt::format("at {:.3f} s", checker::to_seconds(read_time())));
   }
 
   net::EventLoop& loop;

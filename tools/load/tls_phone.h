@@ -15,7 +15,9 @@ using TlsClientContext = OpensslPointer<SSL_CTX, SSL_CTX_free>;
 inline TlsClientContext make_tls_client_context(const net::TlsContext& credentials) {
   TlsClientContext context(SSL_CTX_new(TLS_client_method()));
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
-  SIGEDGE_CHECK(SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
+  // The host's openssl.cnf could select a group that costs ten times as much.
+  SIGEDGE_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") == 1 &&
+                SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
                 SSL_CTX_use_PrivateKey(context.get(),
                                        SSL_CTX_get0_privatekey(
                                            net::TlsSession::get_native_context(credentials))) == 1);
