@@ -80,6 +80,8 @@ Result<ListenerConfig> load_listener_config(const std::string& path) {
     config.admits_password_clients = root["client_authentication"].read_enum<bool>(
         {{"certificate", false}, {"core", true}}, false);
     config.drain_period = root["drain_period_s"].read_duration(0s, 1h, config.drain_period);
+    config.batch_interval =
+        root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
     for (const ConfigValue& prefix : root["proxy_protocol_ips"].read_array()) {
       config.load_balancers.push_back(read_ip_prefix(prefix));
     }

@@ -38,6 +38,8 @@ struct ListenerConfig {
   // From the TCP connection until the core has accepted a client without a certificate.
   Duration registration_timeout = 20s;
   Duration drain_period = 30s;
+  // Lets the input of a busy worker share a wake-up, and its output a write to each trunk.
+  Duration batch_interval = 2ms;
   // The rest is per worker.
   AdmissionOptions admission;
   RouterOptions router;

@@ -52,6 +52,7 @@ ConnectionServer::ConnectionServer(net::EventLoop& loop, const ListenerConfig& c
       diagnostics_(diagnostics),
       admission_(config.admission),
       limiter_(config.connection_limits, config.identity_input_units_per_s),
+      handshake_task_(loop, [this] { run_handshakes(); }),
       handshake_timer_(loop, [this] { run_handshakes(); }),
       release_task_(loop, [this] { release_closed_connections(); }) {
   for (std::size_t index = 0; index < sockets.size(); ++index) {
@@ -174,7 +175,7 @@ void ConnectionServer::handle_opening_input(MonotonicTime now, Connection& conne
   }
   // Messages may follow the client's Finished, and must be read before a FIN that follows them.
   if (opening.has_sent_flight) connection.stream->set_read_paused(true);
-  if (!handshake_timer_.is_armed()) handshake_timer_.start_at(now);
+  if (!handshake_timer_.is_armed()) handshake_task_.schedule();
 }
 
 void ConnectionServer::run_handshakes() {

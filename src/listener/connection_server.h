@@ -127,6 +127,8 @@ class ConnectionServer final : public RouterOutput {
   // These two are empty while the worker has a trunk.
   std::optional<Drain> outage_drain_;
   std::vector<ConnectionId> unanswered_pings_;
+  // The first runs handshakes in the iteration of their input, and the second continues a backlog.
+  net::DeferredTask handshake_task_;
   net::Timer handshake_timer_;
   net::DeferredTask release_task_;
 };

@@ -7,8 +7,6 @@ namespace sigedge::listener {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// Lets the input of a busy worker share a wake-up, and its output a write to each trunk.
-constexpr Duration kBatchInterval = 1ms;
 
 RouterOptions make_router_options(const ListenerConfig& config, std::size_t worker_index) {
   RouterOptions options = config.router;
@@ -34,7 +32,7 @@ Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& co
           node.get_metrics().add_gauge("sigedge_listener_directory_entries",
                                        "Endpoints of any listener whose location this one keeps.")),
       tick_timer_(loop, [this] { handle_tick(); }) {
-  loop.set_batch_interval(kBatchInterval);
+  loop.set_batch_interval(config.batch_interval);
   router_.set_view({.revocations = std::make_shared<Revocations>()});
   tick_timer_.start_periodic(kTickInterval, trunk_hub.get_tick_origin());
 }
