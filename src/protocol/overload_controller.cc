@@ -26,12 +26,9 @@ constexpr std::chrono::duration<double> kMeanTimeConstant = 50ms;
 constexpr int kLinkDelayDivisor = 6;
 constexpr Duration kLinkTarget = timing::kMaxTrunkDelay;
 
-// A worker at 85% of its capacity can stall for 1 s, and serve that backlog without a refusal: this
-// part of an allowance falls more slowly than the backlog, until it is exceeded.
-constexpr Duration kStallAllowance = 1200ms;
-constexpr double kStallDepletionRate = 0.125;
-// Otherwise an allowance falls by 1 s per second at this delay or more, and proportionally below
-// it.
+// An allowance falls by 1 s per second at this delay or more, and proportionally below it. Its slow
+// part falls more slowly than a backlog does at 85% of the capacity.
+constexpr double kSlowDepletionRate = 0.125;
 constexpr Duration kFullDepletionDelay = 200ms;
 // Without a delay, it grows at this rate from kOverloadHoldTime after the latest refusals.
 constexpr double kRefillRate = 0.5;
@@ -67,8 +64,7 @@ Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now,
                                                               Duration max_allowance) {
   const bool is_exceeded = now < refill_at_;
   const double pressure = std::min(1.0 * delay / kFullDepletionDelay, 1.0);
-  const double depletion_rate =
-      is_exceeded || allowance_ > kStallAllowance ? 1 : kStallDepletionRate;
+  const double depletion_rate = is_exceeded || allowance_ > slow_part_ ? 1 : kSlowDepletionRate;
   const double rate = (is_exceeded ? 0 : kRefillRate * (1 - pressure)) - depletion_rate * pressure;
   allowance_ = std::clamp<Duration>(allowance_ + std::chrono::round<Duration>(elapsed * rate), 0s,
                                     max_allowance);
@@ -88,7 +84,7 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
       excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess, max_allowance);
   const Duration link_delay = std::max(delays.link - kLinkTarget, 0us);
   const Duration standing_link_delay =
-      link_allowance_.update_allowance(now, elapsed, link_delay, kStallAllowance) /
+      link_allowance_.update_allowance(now, elapsed, link_delay, kMaxBurstAllowance) /
       kLinkDelayDivisor;
   // No class is refused for the delay that a later one causes.
   const std::array fractions = {

@@ -59,12 +59,16 @@ class OverloadController {
  private:
   class BurstAllowance {
    public:
+    // The last `slow_part` of it is used up slowly, until it is exceeded.
+    explicit BurstAllowance(Duration slow_part) : slow_part_(slow_part) {}
+
     // Returns the part of `delay` that exceeds the allowance. It may be negative.
     Duration update_allowance(MonotonicTime now, Duration elapsed, Duration delay,
                               Duration max_allowance);
     [[nodiscard]] Duration get_allowance() const { return allowance_; }
 
    private:
+    Duration slow_part_;
     Duration allowance_ = kMaxBurstAllowance;
     MonotonicTime refill_at_;
   };
@@ -72,9 +76,13 @@ class OverloadController {
   [[nodiscard]] double compute_fraction(Duration delay, Duration target) const;
 
   Duration halving_delay_;
-  BurstAllowance ordinary_allowance_;
-  BurstAllowance excess_allowance_;  // A heavy user cannot use up the other one.
-  BurstAllowance link_allowance_;
+  // A worker at 85% of its capacity can stall for 1 s, and serve that backlog without a refusal.
+  static constexpr Duration kStallAllowance = 1200ms;
+
+  BurstAllowance ordinary_allowance_{kStallAllowance};
+  BurstAllowance excess_allowance_{kStallAllowance};  // A heavy user cannot use up the other one.
+  // Trunks make larger segments behind a queue, which often drains it within seconds.
+  BurstAllowance link_allowance_{kMaxBurstAllowance};
   AdmissionLevel level_;
   std::array<double, 4> mean_fractions_{1, 1, 1, 1};
   MonotonicTime updated_at_;

@@ -232,13 +232,19 @@ TEST_F(RequestQueueTest, LinkLimitsAdmissionLikeCpuTime) {
   for (const double load : {1.2, 2.0, 3.0}) {
     SCOPED_TRACE(load);
     const Loads loads = {load * kLinkCapacity / 2, load * kLinkCapacity / 2};
-    offer_load(loads, 10s);
-    const Outcome outcome = offer_load(loads, 10s);
+    offer_load(loads, 30s);
+    const Outcome outcome = offer_load(loads, 30s);  // The level oscillates within seconds.
     EXPECT_NEAR((outcome.goodputs[kUplink] + outcome.goodputs[kDownlink]) / kLinkCapacity, 1, 0.15);
     EXPECT_THAT(outcome.max_delays, testing::Each(testing::Lt(2s)));
   }
   offer_load({kLinkCapacity / 4, kLinkCapacity / 4}, 3s);
   EXPECT_THAT(offer_load({kLinkCapacity / 4, kLinkCapacity / 4}, 5s).refused_counts, kNoRefusals);
+}
+
+TEST_F(RequestQueueTest, LinkQueueThatDrainsWithinSecondsCausesNoRefusal) {
+  link_idle_at_ = now_ + 3s;
+  link_time_ = 5 * (kServiceTime + kReadTime);
+  EXPECT_THAT(offer_load({0.06, 0.06}, 10s).refused_counts, kNoRefusals);
 }
 
 TEST_F(RequestQueueTest, ShortDeficitSoonAfterOverloadLosesNothing) {
