@@ -15,7 +15,7 @@ enum class Priority : std::uint8_t {
   kNone,
 };
 
-// A real change. The value is the number of tokens that it adds for a short time.
+// A real change. The value is the number of tokens that it adds.
 enum class Change : std::uint8_t { kAnswer = 1, kAddress = 3, kEpoch = 3, kNetwork = 16 };
 
 // One token pays for one connection attempt, or one datagram without a fragment or an
@@ -23,18 +23,18 @@ enum class Change : std::uint8_t { kAnswer = 1, kAddress = 3, kEpoch = 3, kNetwo
 class PacketBudget {
  public:
   void start_round(MonotonicTime now, Duration interval, MonotonicTime next_round_at) {
-    const double balance = std::min(kCapacity, (now - empty_at_) / (1.0 * token_period_));
+    const double balance = get_balance(now);
     token_period_ = std::chrono::ceil<Duration>(interval / kTokensPerInterval);
-    empty_at_ = now - std::chrono::floor<Duration>(token_period_ * balance);
+    set_balance(now, balance);
     next_round_at_ = next_round_at;
   }
 
   // `count` is that of the routes that the next round has to keep open.
   void set_reserve(int count) { reserve_ = count; }
 
+  // What exceeds the capacity expires.
   void add_change(MonotonicTime now, Change change) {
-    surplus_ =
-        std::min(get_surplus(now) + static_cast<int>(change), static_cast<int>(Change::kNetwork));
+    set_balance(now, std::min(get_balance(now) + static_cast<int>(change), kMaxBalance));
     surplus_expires_at_ = now + std::min(kMaxSurplusLifetime, 3 * token_period_);
   }
 
@@ -43,8 +43,6 @@ class PacketBudget {
   [[nodiscard]] MonotonicTime get_spending_time(MonotonicTime now, Priority priority,
                                                 int token_count = 1) const {
     if (priority == Priority::kNone || now == kNoDeadline) return kNoDeadline;
-    token_count -= get_surplus(now);
-    if (token_count <= 0) return now;
     const MonotonicTime time = get_empty_time(now) + token_period_ * token_count;
     const int reserve = priority == Priority::kPeriodic ? 0
                         : priority == Priority::kNeeded ? reserve_
@@ -60,32 +58,32 @@ class PacketBudget {
     return true;
   }
 
-  void spend_token(MonotonicTime now) {
-    if (get_surplus(now) != 0) {
-      --surplus_;
-    } else {
-      empty_at_ = get_empty_time(now) + token_period_;
-    }
-  }
+  void spend_token(MonotonicTime now) { set_balance(now, get_balance(now) - 1); }
 
  private:
   static constexpr double kCapacity = 10;
+  static constexpr double kMaxBalance = kCapacity + static_cast<int>(Change::kNetwork);
   static constexpr double kTokensPerInterval = 3.48;
   static constexpr Duration kMaxSurplusLifetime = 10s;
 
-  [[nodiscard]] int get_surplus(MonotonicTime now) const {
-    return now < surplus_expires_at_ ? surplus_ : 0;
-  }
   [[nodiscard]] MonotonicTime get_empty_time(MonotonicTime now) const {
-    return std::max(empty_at_, now - token_period_ * static_cast<int>(kCapacity));
+    const double capacity = now < surplus_expires_at_ ? raised_capacity_ : kCapacity;
+    return std::max(empty_at_, now - std::chrono::round<Duration>(token_period_ * capacity));
+  }
+  [[nodiscard]] double get_balance(MonotonicTime now) const {
+    return (now - get_empty_time(now)) / (1.0 * token_period_);
+  }
+  void set_balance(MonotonicTime now, double balance) {
+    empty_at_ = now - std::chrono::round<Duration>(token_period_ * balance);
+    raised_capacity_ = std::max(balance, kCapacity);
   }
 
   Duration token_period_ = std::chrono::ceil<Duration>(30s / kTokensPerInterval);
-  MonotonicTime empty_at_{
-      -24h};  // The balance was 0 then, or would have been without the capacity.
+  // The balance was 0 then, or would have been without the capacity.
+  MonotonicTime empty_at_{-24h};
   MonotonicTime next_round_at_ = kNoDeadline;
   MonotonicTime surplus_expires_at_;
-  int surplus_ = 0;
+  double raised_capacity_ = kCapacity;
   int reserve_ = 0;
 };
 

@@ -37,7 +37,7 @@ struct Path {
   // Any reply resets these three.
   std::uint8_t timeout_count = 0;  // Of keepalives and fragments.
   std::uint8_t miss_count = 0;     // Of keepalives only.
-  bool is_stale = false;  // It missed one in a silence, which is no evidence against its proxy.
+  bool is_stale = false;           // A silence or a new network may have ended its NAT mapping.
 
   std::uint8_t reply_age = 0;      // In rounds, of the latest keepalive reply.
   std::uint8_t attempt_count = 0;  // Of this round's keepalives since it was last open.

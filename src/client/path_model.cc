@@ -119,18 +119,15 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
     }
     const bool is_lost =
         plan != nullptr && std::ranges::count(plan->lost_ids, route.entry.proxy_id) != 0;
-    if (route.is_planned) {
-      if (path.state == State::kOpen) continue;
-      if (path.attempt_count == 0) path.request_keepalive(Priority::kNeeded);
-      // A proxy that may be cut off plans one that it takes for lost, which deserves no retry.
-      if (is_lost) path.miss_count = Path::kMissesBeforeFailure;
-    } else if (is_lost && is_sender_isolated) {
-      path.timeout_count = path.miss_count = Path::kMissesBeforeFailure;
-    } else if (is_lost) {
-      path = {};
-    } else if (path.state == State::kClosed) {
+    if (route.is_planned && path.state != State::kOpen && path.attempt_count == 0) {
+      path.request_keepalive(Priority::kNeeded);
+    } else if (!route.is_planned && path.state == State::kClosed) {
       path.due = Priority::kNone;
     }
+    if (!is_lost) continue;
+    // A proxy that may be cut off may be wrong, but the route deserves no retry.
+    path.timeout_count = path.miss_count = Path::kMissesBeforeFailure;
+    if (!route.is_planned && !is_sender_isolated) path = {};
   }
 }
 
@@ -153,10 +150,11 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
 }
 
 void PathModel::record_move(Route& moved) {
-  needs_plan_ = true;
+  needs_plan_ = moved.is_planned = true;
+  moved.path.due = Priority::kNeeded;
   for (Route& route : routes_) {
     if (&route == &moved || route.entry.address != moved.entry.address) continue;
-    moved.is_planned |= std::exchange(route.is_planned, false);
+    route.is_planned = false;
     route.path = {};
   }
 }
@@ -193,6 +191,7 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
     Path& path = routes_[index].path;
     routes_[index].is_planned |= index < required_count_;
     path.timeout_count = path.miss_count = 0;
+    path.is_stale = true;
     path.reply_deadline = kNoDeadline;
   }
   revalidate_paths();
@@ -209,7 +208,8 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
 // Returns false if the reply came on a carrier that the flow does not change to. Answering its
 // challenge would move the proxy's downlink there.
 bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier) {
-  if (carrier_.record_reply(route.entry.proxy_id, carrier, search_.is_silent(),
+  if (carrier_.record_reply(route.entry.proxy_id, carrier,
+                            search_.is_silent() && now >= overloaded_until_,
                             search_.is_new_network())) {
     revalidate_paths();
   }
@@ -261,6 +261,7 @@ bool PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
 void PathModel::record_timeouts(MonotonicTime now) {
   if (carrier_.record_timeout(now)) {
     revalidate_paths(routes_.find_route(carrier_.get_fallback_proxy()));
+    // The connection that it has opened pays for its keepalive.
     if (!carrier_.is_on_udp()) budget_.add_change(now, Change::kAnswer);
   }
   bool has_timeout = false;
@@ -300,7 +301,6 @@ void PathModel::revalidate_paths(Route* first_route) {
     path.challenge_token.reset();
     path.attempt_count = 0;
     path.is_probing = false;
-    path.has_free_answer = true;
   }
   needs_plan_ = true;
   if (first_route != nullptr) first_route->path.due = Priority::kNeeded;
@@ -370,6 +370,8 @@ void PathModel::start_round(MonotonicTime now) {
     } else if (++keepalive_count <= kRouteCount) {
       path.request_keepalive(Priority::kPeriodic);
     }
+    // A proxy that has never replied deserves no second round.
+    if (path.state == State::kClosed && path.miss_count == 1) ++path.miss_count;
     increment_count(path.reply_age);
     path.is_stale = false;
     path.attempt_count = 0;
@@ -393,8 +395,10 @@ void PathModel::repair_routes(PathContext& context) {
     if ((count++ >= required_count_ && !(path.is_stale && has_capacity_)) || path.is_probing)
       continue;
     const bool is_first = !is_open && path.attempt_count == 0 && path.timeout_count == 0;
+    // One that has not replied for longer than its turn, as after an outage, is as good as closed.
     const bool may_retry =
-        !search_.is_silent() && !path.has_failed() && (!is_open || (has_capacity_ && is_idle()));
+        !search_.is_silent() && !path.has_failed() &&
+        (!is_open || ((has_capacity_ || path.reply_age > planned_count_) && is_idle()));
     const MonotonicTime retry_at =
         path.probed_at + compute_backoff(timeout, path.attempt_count - 2);
     if (is_first || (may_retry && context.is_due(retry_at))) {

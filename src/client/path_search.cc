@@ -18,11 +18,11 @@ struct Step {
 constexpr auto kSteps = std::to_array<Step>({{0},
                                              {0, true},
                                              {0, false, true},
-                                             {1},
+                                             {2},
                                              {1, true},
                                              {0, true, true},
                                              {1, false, true},
-                                             {2},
+                                             {1},
                                              {kDiscovery},
                                              {1, true, true}});
 constexpr int kDiscoveriesAfterAdmission = 5;
@@ -69,8 +69,9 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
   if (is_admitted_) return;
   const bool was_urgent =
       std::exchange(is_urgent_, context.has_pending_messages || is_new_network_);
+  const bool is_outage = get_outage_time() <= context.now;
   if (is_urgent_ && !was_urgent) {
-    step_number_ = get_outage_time() <= context.now ? 1 : 0;
+    step_number_ = is_outage ? 1 : 0;
     backoff_count_ = 0;
   }
   // Congestion or an outage is otherwise the likely cause, and a whole fleet is searching. A queue
@@ -84,7 +85,7 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
                std::max(timeout_, context.round_period / (context.has_pending_messages ? 4 : 2)));
   // An admission check, which needs as many tokens, goes first.
   if (!context.is_due(attempted_at_ + delay) ||
-      !context.try_spend(Priority::kNeeded, kTokensForAttempt + (is_long(context) ? 1 : 0))) {
+      !context.try_spend(Priority::kNeeded, kTokensForAttempt + (is_outage ? 1 : 0))) {
     return;
   }
   const Attempt attempt = take_attempt(context, carrier);
@@ -117,13 +118,14 @@ void PathSearch::send_verdict_discovery(PathContext& context, Carrier carrier) {
 
 PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carrier) {
   const bool is_on_udp = carrier.transport == Transport::kUdp;
+  const bool is_early = !is_urgent_ && context.now - silent_since_ <= context.round_period * 7 / 8;
   while (true) {
     const std::size_t pass_number = step_number_ / kSteps.size();
     const Step step = kSteps[step_number_++ % kSteps.size()];
     Attempt attempt{.carrier = carrier};
     if (context.routes.size() == 0) return attempt;
     if (step.route_index == kDiscovery) {
-      if (!is_urgent_ && !is_long(context)) continue;
+      if (is_early) continue;
       if (context.has_pending_messages && context.may_try_tcp)
         attempt.carrier.transport = Transport::kTcp;
       return attempt;
@@ -131,9 +133,7 @@ PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carri
     attempt.route = &context.routes[(step.route_index + pass_number) % context.routes.size()];
     if (step_number_ == 1) return {&context.routes[rank_routes(context.routes)[0]], carrier};
     if (step.changes_ip_version) {
-      if ((!is_urgent_ && !is_long(context)) ||
-          !context.output.has_both_ip_versions(*attempt.route))
-        continue;
+      if (is_early || !context.output.has_both_ip_versions(*attempt.route)) continue;
       attempt.carrier.ip_version =
           carrier.ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4;
     }

@@ -42,9 +42,6 @@ class PathSearch {
 
   Attempt take_attempt(PathContext& context, Carrier carrier);
   void send_verdict_discovery(PathContext& context, Carrier carrier);
-  [[nodiscard]] bool is_long(const PathContext& context) const {
-    return context.now - silent_since_ > context.round_period * 7 / 8;
-  }
 
   MonotonicTime silent_since_ = kNoDeadline;
   MonotonicTime attempted_at_;

@@ -41,6 +41,10 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
   const auto is_admitted = [&](const Candidate& candidate, bool is_preferred) {
     const double level = 1.0 * candidate.admission / RouteCapacity::kAllSecondRoutes;
     if (is_preferred && !is_complete && has_zone(kept, candidate.zone_index)) return false;
+    // A second route in the first one's zone is better than one that the phone cannot reach.
+    if (is_preferred && open_count + new_count < required_count &&
+        absl::c_linear_search(request.failed_ids, candidate.proxy_id))
+      return false;
     if (open_count + new_count == 0) return true;
     RouteNeed need = is_complete ? RouteNeed::kMove : RouteNeed::kThird;
     if (open_count + new_count < required_count ||

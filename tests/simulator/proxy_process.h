@@ -33,6 +33,10 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   bool accepts_streams() {
     return workers_.front().get_shed_level() < proxy::ShedLevel::kKeepalives;
   }
+  bool admits_second_routes() {
+    return capacity_controller_.get_capacity().admission >= RouteCapacity::kAllSecondRoutes &&
+           accepts_streams();
+  }
   // Returns where this proxy would send a message for `phone`.
   std::optional<proxy::PhonePath> find_validated_path(const Host& phone);
   std::deque<WorkerThread>& get_workers() { return workers_; }

@@ -112,22 +112,26 @@ int RouteChecker::count_as_routes(const std::vector<const Host*>& proxies) const
       {static_cast<int>(proxies.size()), zones.size() < 3 ? 2 : 3, world_.parameters.route_count});
 }
 
-// A new route needs the flow's record.
+// A new route needs the flow's record, and its proxy's admission.
 int RouteChecker::count_possible_routes(const Host& phone) const {
   std::vector<const Host*> proxies = list_working_proxies(phone);
   std::erase_if(proxies, [&](const Host* proxy) {
-    return !is_connected_to_any(*proxy, world_.get_hosts(Role::kStore));
+    ProxyProcess& process = proxy->get_process<ProxyProcess>();
+    return !is_connected_to_any(*proxy, world_.get_hosts(Role::kStore)) ||
+           (!process.admits_second_routes() && !has_route(phone, *proxy));
   });
   return std::min(count_as_routes(proxies), has_third_route_capacity_ ? 3 : 2);
 }
 
 int RouteChecker::count_routes(const Host& phone) const {
   std::vector<const Host*> proxies = list_working_proxies(phone);
-  std::erase_if(proxies, [&](const Host* proxy) {
-    const auto path = proxy->get_process<ProxyProcess>().find_validated_path(phone);
-    return !path || !world_.access_network.admits_downlink(phone, *proxy, *path);
-  });
+  std::erase_if(proxies, [&](const Host* proxy) { return !has_route(phone, *proxy); });
   return count_as_routes(proxies);
+}
+
+bool RouteChecker::has_route(const Host& phone, const Host& proxy) const {
+  const auto path = proxy.get_process<ProxyProcess>().find_validated_path(phone);
+  return path && world_.access_network.admits_downlink(phone, proxy, *path);
 }
 
 }  // namespace sigedge::simulator

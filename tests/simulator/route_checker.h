@@ -38,6 +38,7 @@ class RouteChecker {
   [[nodiscard]] std::vector<const Host*> list_working_proxies(const Host& phone) const;
   [[nodiscard]] int count_as_routes(const std::vector<const Host*>& proxies) const;
   [[nodiscard]] int count_possible_routes(const Host& phone) const;
+  [[nodiscard]] bool has_route(const Host& phone, const Host& proxy) const;
   [[nodiscard]] int count_routes(const Host& phone) const;
 
   World& world_;

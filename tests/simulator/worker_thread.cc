@@ -98,11 +98,11 @@ void WorkerThread::add_load(proxy::LoadSample& sample) {
   if (lifecycle_.get_worker() == nullptr) return;
   const proxy::WorkerStatistics statistics = get_worker().get_statistics();
   const proxy::WorkerStatistics previous = std::exchange(sampled_statistics_, statistics);
-  const std::uint64_t read_count = statistics.record_read_count - previous.record_read_count;
-  sample.packet_count +=
-      kScale * (statistics.received_datagram_count - previous.received_datagram_count + read_count);
-  sample.opening_packet_count +=
-      kScale * (read_count + statistics.path_validation_count - previous.path_validation_count);
+  const std::uint64_t route_count =
+      statistics.path_validation_count - previous.path_validation_count;
+  sample.packet_count += kScale * (statistics.received_datagram_count -
+                                   previous.received_datagram_count + route_count);
+  sample.opening_packet_count += kScale * 2 * route_count;
   sample.is_worker_overloaded |= statistics.shed_level >= proxy::ShedLevel::kHandshakes;
 }
 

@@ -124,10 +124,11 @@ def list_control_times(link: AccessRecord) -> list[float]:
         if packet.is_downlink:
             continue
         # The last fragment of a message can have any size.
-        is_fragment = MIN_FULL_FRAGMENT_SIZE <= previous_sizes[packet.proxy_ip] < MTU_PROBE_SIZE
+        is_fragment = previous_sizes[packet.proxy_ip] >= MIN_FULL_FRAGMENT_SIZE
         is_fragment &= size > UPLINK_ACK_SIZE
-        is_fragment |= MIN_SIP_FRAGMENT_SIZE <= size < MTU_PROBE_SIZE
-        previous_sizes[packet.proxy_ip] = size
+        is_fragment |= size >= MIN_SIP_FRAGMENT_SIZE
+        # A full fragment has the size of an MTU probe, but not its traffic class.
+        previous_sizes[packet.proxy_ip] = size if packet.is_ordinary else 0
         if not packet.is_ordinary or not (is_fragment or size == UPLINK_ACK_SIZE):
             times.append(packet.time)
     return sorted(times)

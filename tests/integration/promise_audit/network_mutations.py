@@ -11,7 +11,7 @@ from promise_audit.checks import check_exits
 from promise_audit.deployment import get_host_ip
 from promise_audit.mutations import append_entry
 from promise_audit.network_record import (
-    CLOSE_SIZE, MTU_PROBE_SIZE, AccessRecord, Connection, NetworkRecord, Packet,
+    CLOSE_SIZE, MTU_PROBE_SIZE, PATH_CHECK_TYPE, AccessRecord, Connection, NetworkRecord, Packet,
 )
 from promise_audit.record import MAX_DELAY_S, SECOND_ROUTE_S, THIRD_ROUTE_S, Effect, Fault
 
@@ -64,10 +64,11 @@ def _mutate_packets(record: NetworkRecord) -> Mutations:
     uri = min(set(record.idle_phones) - set(record.released_phones))
     link = record.links[uri]
     keepalive = Packet(link.packets[-1].time + 300, "proxy", False, False, 72, "", False)
+    mtu_probe = keepalive._replace(size=MTU_PROBE_SIZE, type=PATH_CHECK_TYPE)
     notice = keepalive._replace(is_downlink=True, size=200)
     for check, packets in (
         (checks.check_control_rate, [keepalive] * 14),
-        (checks.check_control_rate, [keepalive._replace(size=MTU_PROBE_SIZE)] * 14),
+        (checks.check_control_rate, [mtu_probe] * 14),
         (checks.check_control_rate, [keepalive._replace(size=80, type=0x12)] * 14),
         (checks.check_control_rate, [  # Four in each interval.
             keepalive._replace(time=keepalive.time + 7.5 * index) for index in range(84)

@@ -9,6 +9,7 @@ from promise_audit.call_record import CallRecord
 
 ORDINARY_UPLINK_TYPE = 0x10
 REQUEST_LABELS = range(0x40, 0x80)
+PATH_CHECK_TYPE = 0x14
 CLOSE_SIZE = 56
 MTU_PROBE_SIZE = 1200
 
