@@ -43,7 +43,8 @@ bool CarrierSelector::record_reply(ProxyId proxy_id, Carrier carrier, bool is_si
     return false;
   }
   fallback_proxy_ = proxy_id;
-  if (is_silent && is_new_network) return change_carrier(carrier);
+  if (is_silent && is_new_network && carrier.transport == carrier_.transport)
+    return change_carrier(carrier);
   fallback_ = carrier;
   schedule_probe(Priority::kPeriodic);
   return false;
@@ -79,6 +80,7 @@ void CarrierSelector::send_due_probe(PathContext& context, bool is_idle) {
     } else if (fallback_ && !(suspects_size() && fallback_->transport == Transport::kTcp)) {
       context.output.send_keepalive(context.now, *route, {carrier_});
     } else {
+      if (fallback_) context.budget.spend_token(context.now);  // For the datagram after the SYN.
       context.output.send_mtu_probe(*route);
     }
   }

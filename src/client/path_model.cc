@@ -49,14 +49,10 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     validated_at_ = now;
     if (carrier_.record_mtu_reply()) revalidate_paths(&route);
   }
-  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
-  // An attempt's SYN has been followed by its keepalive.
-  if (reply != nullptr && carrier.transport == Transport::kTcp && carrier_.is_on_udp()) {
-    budget_.spend_token(now);
-  }
   const MonotonicTime idle_since = std::exchange(idle_since_, now);
   if (std::ranges::none_of(frames, is_reply) || !record_reply(now, route, carrier)) return false;
 
+  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
   const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
   if (is_unavailable || reply != nullptr || find_frame<AckFrame>(frames) != nullptr) {
     const bool was_unavailable = std::exchange(path.is_unavailable, is_unavailable);
@@ -105,7 +101,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
 
 void PathModel::record_plan(const RoutePlanFrame* plan,
                             const std::optional<GatewayOfferFrame>& offer) {
-  if (plan != nullptr) planned_count_ = plan->route_count;
+  // Without any planned route, nothing would time out and start a search.
+  if (plan != nullptr) planned_count_ = std::max<std::uint8_t>(plan->route_count, 1);
   has_capacity_ = plan == nullptr || plan->has_capacity;
   needs_plan_ = false;
   const bool is_sender_isolated = Path{.offer = offer}.is_isolated();

@@ -47,8 +47,8 @@ struct PathContext {
   MonotonicTime deadline = kNoDeadline;
 };
 
-// An attempt to find a path costs one token, but needs two more for what follows its reply: the
-// datagram after a SYN, and the last probe of the current carrier.
+// The tokens that an attempt to find a path needs: for a SYN, a datagram, and the last probe of the
+// current carrier.
 inline constexpr int kTokensForAttempt = 3;
 
 }  // namespace sigedge::client

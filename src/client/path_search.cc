@@ -89,6 +89,11 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
     return;
   }
   const Attempt attempt = take_attempt(context, carrier);
+  // A SYN is followed by a datagram, unless it times out. That token then pays for the next one's.
+  if (attempt.carrier.transport == Transport::kTcp && carrier.transport == Transport::kUdp &&
+      std::exchange(connected_at_, context.now) > context.now - kStreamStallTimeout) {
+    context.budget.spend_token(context.now);
+  }
   if (may_wait || step_number_ > (is_urgent_ ? kSteps.size() : 1)) ++backoff_count_;
   attempted_at_ = context.now;
   timeout_ = (attempt.route != nullptr ? attempt.route->path : Path{}).get_probe_timeout();

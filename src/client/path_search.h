@@ -45,7 +45,8 @@ class PathSearch {
 
   MonotonicTime silent_since_ = kNoDeadline;
   MonotonicTime attempted_at_;
-  Duration timeout_{};  // Of the latest attempt.
+  MonotonicTime connected_at_ = kNoDeadline;  // Of the latest attempt on TCP.
+  Duration timeout_{};                        // Of the latest attempt.
   SocketAddress verdict_address_;
   std::uint16_t step_number_ = 0;
   std::uint16_t backoff_count_ = 0;

@@ -150,6 +150,18 @@ TEST_F(RoutePlanTest, OverloadNoticeKeepsASilentPhoneOffTcp) {
   EXPECT_EQ(get_status().transport, Transport::kTcp);
 }
 
+TEST_F(RoutePlanTest, SearchesAfterAnEmptyPlanAndTheLossOfItsConnections) {
+  max_uplink_size = 1000;
+  connect_until_end_of_round();
+  send_unprompted(proxies[0], {RoutesFrame{}, RoutePlanFrame{0}, UnavailableFrame{}});
+  run_for(kRtt);
+  for (const int index : listed_indexes) {
+    restart_proxy(proxies[index]);
+    notify_stream_loss(proxies[index]);
+  }
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[0]); }), 30s);
+}
+
 TEST_F(RoutePlanTest, LongQueueAddsNoDatagram) {
   for (const Duration delay : {1s, 2s, 3s, 4s}) {
     connect_until_end_of_round();
