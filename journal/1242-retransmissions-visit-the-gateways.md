@@ -20,6 +20,9 @@ retransmission. The first one that was not avoided in the message's lifetime del
 
 It deleted the proxies' table of diversions, the estimate of the submission time, and the diversion of refused requests to a gateway without a backlog. That one had the same hole, and the ranking leaves a gateway at a backlog of 40 ms anyway.
 
+**Result.** `scenarios/gateways/avoided-gateways.toml`, 102,000 messages with 3% loss, one run each: 752 duplicates before, 2 with the order alone, and 0 once a gateway that was avoided also discarded retransmissions with quorum 0.
+A phone sends those through a route that has no offer yet. A single first copy can be overtaken by its retransmission, and has no quorum that shows it, so it visits the gateways too.
+
 **Cost.** A retransmission takes a round trip more to each gateway that was avoided in the last 10 s and precedes its target.
 
-**What remains,** by reading: a message whose first copies are *all* delayed on the way to their proxies until after its retransmission has been delivered, if an avoidance starts in between.
+**What remains,** by reading: a message whose two first copies are *both* delayed on the way to their proxies until after its retransmission has been delivered, if an avoidance starts in between.

@@ -142,20 +142,19 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
                             : trunk->writer.send_message(message);
 }
 
-FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flow_id,
-                                            RelayedFrame relayed, const FragmentFrame& fragment,
-                                            const GatewayNameFrame* stated_name) {
-  const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
-  relayed.is_first_transmission = !name.is_retransmission;
+bool GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                                   const FragmentFrame& fragment,
+                                   const GatewayNameFrame* stated_name) {
+  GatewayNameFrame name = stated_name != nullptr ? *stated_name : kDefaultName;
   const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
+  // No quorum shows that a single copy has not been overtaken by its own retransmission.
+  name.is_retransmission |= name.diversion_quorum == 1 && monitor_.is_avoided(name.gateway_id);
+  relayed.is_first_transmission = !name.is_retransmission;
   if (std::ranges::count(choices, name.gateway_id, &GatewayChoice::gateway_id) !=
       std::ssize(choices)) {
     relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority,
                               name.succession};
   }
-  FragmentRelay result{
-      .needs_offer = stated_name != nullptr && fragment.index + 1 == fragment.count &&
-                     (choices.empty() || find_first_offer(choices)->gateway_id != name.gateway_id)};
   const FragmentRoute route = select_route(now, name, GatewayId{}, choices);
   if (name.is_retransmission && name.diversion_quorum != 0 && route.is_returnable &&
       held_fragments_.size() < kMaxHeldFragmentCount &&
@@ -163,12 +162,11 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
     TrunkMessageBuffer buffer;
     held_fragments_.push_back({flow_id, now, route.gateway->gateway_id,
                                copy_bytes(encode_trunk_message(relayed, buffer))});
-    return result;
+  } else {
+    send_fragment(now, flow_id, relayed, fragment, name, route);
   }
-  if (Trunk* trunk = send_fragment(now, flow_id, relayed, fragment, name, route)) {
-    result.has_backlog = trunk->admission.get_queue_delay(now) > 0s || trunk->writer.has_backlog();
-  }
-  return result;
+  return stated_name != nullptr && fragment.index + 1 == fragment.count &&
+         (choices.empty() || find_first_offer(choices)->gateway_id != name.gateway_id);
 }
 
 // No gateway has this copy, so I13 holds as for one that has just arrived from the phone.
@@ -214,14 +212,12 @@ FragmentRoute GatewayTrunks::select_route(MonotonicTime now, const GatewayNameFr
   return route;
 }
 
-GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
-                                                   RelayedFrame relayed,
-                                                   const FragmentFrame& fragment,
-                                                   const GatewayNameFrame& name,
-                                                   const FragmentRoute& route) {
+void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                                  const FragmentFrame& fragment, const GatewayNameFrame& name,
+                                  const FragmentRoute& route) {
   if (!is_serving_ || route.gateway == nullptr) {
     on_fragment_outcome_({flow_id, DropReason::kNoGateway});
-    return nullptr;
+    return;
   }
   if (!route.is_returnable) relayed.return_request.reset();
   const ClusterTime new_deadline = compute_new_deadline();
@@ -231,8 +227,10 @@ GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const Flow
 
   Trunk* trunk = find_trunk(route.gateway->trunk_id);
   FragmentOutcome outcome{flow_id};
-  if (!trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
-                                           new_deadline - fragment.deadline)) {
+  // The gateway only acknowledges or returns it.
+  const bool is_query = name.is_retransmission && route.is_diverted;
+  if (!is_query && !trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
+                                                        new_deadline - fragment.deadline)) {
     outcome.drop_reason = DropReason::kGatewayOverload;
   } else if (!trunk->writer.send_message(
                  is_diverted ? TrunkMessage(DivertedFrame{relayed}) : relayed,
@@ -244,7 +242,6 @@ GatewayTrunks::Trunk* GatewayTrunks::send_fragment(MonotonicTime now, const Flow
     outcome.refusal = {fragment.message_id.number};
   }
   on_fragment_outcome_(outcome);
-  return trunk;
 }
 
 void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {

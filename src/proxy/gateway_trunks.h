@@ -23,11 +23,6 @@ struct FragmentOutcome {
 };
 using FragmentCallback = std::function<void(const FragmentOutcome&)>;
 
-struct FragmentRelay {
-  bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer first.
-  bool has_backlog = false;  // The gateway has fallen behind in reading its trunk.
-};
-
 // A worker's trunks: their heartbeats, and what is sent on which of them.
 class GatewayTrunks {
  public:
@@ -64,9 +59,10 @@ class GatewayTrunks {
   void broadcast_message(const TrunkMessage& message) {
     for (Trunk& trunk : trunks_) trunk.writer.send_message(message);
   }
-  // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
-  FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
-                               const FragmentFrame& fragment, const GatewayNameFrame* name);
+  // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none. Returns
+  // whether the phone needs an offer, because it has named another gateway than the first.
+  bool relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                      const FragmentFrame& fragment, const GatewayNameFrame* name);
   // Relays the fragment once more, to the gateway that is now selected for it.
   void handle_returned_frame(MonotonicTime now, TrunkId trunk_id, const ReturnedFrame& returned);
   // Passes on a fragment for a core node that its gateway cannot reach.
@@ -128,10 +124,10 @@ class GatewayTrunks {
   void relay_again(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                    GatewayId returned_by);
   void release_held_fragments(MonotonicTime now);
-  // `flow_id` is that of the FragmentOutcome. Returns the selected trunk, or null.
-  Trunk* send_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
-                       const FragmentFrame& fragment, const GatewayNameFrame& name,
-                       const FragmentRoute& route);
+  // `flow_id` is that of the FragmentOutcome.
+  void send_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
+                     const FragmentFrame& fragment, const GatewayNameFrame& name,
+                     const FragmentRoute& route);
   void set_own_status(const ProxyStatus& own_status);
   void update_serving(MonotonicTime now);
   void report_detours();

@@ -268,11 +268,11 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   PlaintextBuffer buffer;
   RelayedFrame relayed = make_relayed_frame(flow, fragment, buffer);
   if (is_checked_path(flow, source)) relayed.phone_address = flow.path.address;
-  const FragmentRelay result = trunks_.relay_fragment(now_, flow.id, relayed, fragment, name);
+  const bool needs_offer = trunks_.relay_fragment(now_, flow.id, relayed, fragment, name);
 
   FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) reply.emplace_back(UnavailableFrame{});
-  if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  if (needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
 }
 

@@ -136,7 +136,9 @@ TEST_P(SlowGatewayTest, DeliversEachMessageOnceWhileAvoidancesStartAndEnd) {
       const Message message = make_message();
       const GatewayId gateway_id = make_gateway_id(1 + generator_() % kZoneCount);
       const Duration timeout = 110ms + generator_() % 420 * 1ms;
-      for (const std::size_t index : {0, 1}) schedule_copy(0s, {message, index, {gateway_id, 2}});
+      const std::uint8_t copy_count = 1 + generator_() % 2;
+      for (std::size_t index = 0; index < copy_count; ++index)
+        schedule_copy(0s, {message, index, {gateway_id, copy_count}});
       // Through a route that has no offer yet, the quorum is 0.
       const std::uint8_t quorum = generator_() % 2;
       schedule_copy(timeout, {message, 2, {gateway_id, quorum, /*is_retransmission=*/true}});

@@ -87,7 +87,7 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
 
-  FragmentRelay relay_fragment(std::optional<GatewayNameFrame> name) {
+  bool relay_fragment(std::optional<GatewayNameFrame> name) {
     fragment_trunk_id_.reset();
     return trunks_.relay_fragment(MonotonicTime(1h), {}, {endpoint_, "alice"},
                                   {.message_id = {1, ++message_count_}, .count = 1},
@@ -112,14 +112,14 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
 
 TEST_F(ZonedGatewayTrunksTest, OffersGatewayOutsideTheZonesOfBothRoutesFirst) {
   EXPECT_EQ(trunks_.make_offer(endpoint_).gateway_ids[0], make_name(2).gateway_id);
-  EXPECT_FALSE(relay_fragment(make_name(2)).needs_offer);
+  EXPECT_FALSE(relay_fragment(make_name(2)));
   EXPECT_EQ(fragment_trunk_id_, zones_[2]);
   EXPECT_FALSE(is_diverted_);
 }
 
 TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
   trunks_.remove_trunk(zones_[2]);
-  EXPECT_TRUE(relay_fragment(make_name(2)).needs_offer);
+  EXPECT_TRUE(relay_fragment(make_name(2)));
   EXPECT_TRUE(is_diverted_);
   EXPECT_EQ(make_gateway_id(fragment_trunk_id_.value() + 1),
             trunks_.make_offer(endpoint_).gateway_ids[0]);
