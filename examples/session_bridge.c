@@ -4,6 +4,7 @@
  *   session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT
  *
  * To log in with a token, CERTIFICATE is "--token", and KEY is the file that has the current one.
+ * The environment variable TLS_PORT sets `tls_port`.
  * An optional last argument is the file in which it saves its flow, and from which it resumes.
  */
 #include <sigedge/sigedge.h>
@@ -236,6 +237,7 @@ int main(int argc, char** argv) {
   }
   const bool uses_token = strcmp(argv[3], "--token") == 0;
   token_path = argv[4];
+  const char* tls_port = getenv("TLS_PORT");
   const sigedge_config config = {.struct_size = sizeof config,
                                  .proxies = argv[1],
                                  .service_name = argv[2],
@@ -245,7 +247,8 @@ int main(int argc, char** argv) {
                                  .instance = argv[6],
                                  .credentials_are_pem = true,
                                  .uses_token = uses_token,
-                                 .user = token_path};
+                                 .user = token_path,
+                                 .tls_port = tls_port != NULL ? strtol(tls_port, NULL, 10) : 0};
   session = sigedge_session_create(&config, buffer, sizeof buffer);
   if (session == NULL) exit_with_error("cannot create a session", buffer);
   state_path = argv[8];

@@ -7,7 +7,7 @@
 
 #define SESSION_METHOD(type, name) JNIEXPORT type JNICALL Java_org_sigedge_Session_##name
 
-enum { CONFIG_TEXT_COUNT = 7, ERROR_SIZE = 512 };
+enum { CONFIG_TEXT_COUNT = 8, ERROR_SIZE = 512 };
 
 static sigedge_session* to_session(jlong handle) { return (sigedge_session*)(intptr_t)handle; }
 
@@ -38,17 +38,15 @@ static jobject construct_object(JNIEnv* env, const char* class_name, const char*
  * the client uses a token. */
 static sigedge_config read_config(JNIEnv* env, jobject texts) {
   sigedge_config config = {.struct_size = sizeof config, .credentials_are_pem = true};
+  const char* tls_port = NULL;
   const char* login = NULL;
-  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies,
-                                             &config.service_name,
-                                             &config.certificate,
-                                             &config.authority,
-                                             &config.instance,
-                                             &config.user,
-                                             &login};
+  const char** members[CONFIG_TEXT_COUNT] = {
+      &config.proxies,  &config.service_name, &config.certificate, &config.authority,
+      &config.instance, &config.user,         &tls_port,           &login};
   const char* text = (*env)->GetDirectBufferAddress(env, texts);
   for (int index = 0; index < CONFIG_TEXT_COUNT; ++index, text += strlen(text) + 1)
     *members[index] = text;
+  config.tls_port = strtol(tls_port, NULL, 10);
   config.uses_token = *login != '\0';
   config.signs_asynchronously = !config.uses_token;
   if (config.uses_token) config.certificate = NULL;

@@ -79,6 +79,9 @@ typedef struct sigedge_config {
   bool uses_token;
   /* With `uses_token`, saved state needs any name of the tokens' owner, such as their `sub`. */
   const char* user;
+  /* Unless 0, handshakes and the TCP fallback are ordinary TLS to this port of each proxy, which is
+   * usually 443, for networks that pass nothing else. Datagrams still use UDP where it works. */
+  uint16_t tls_port;
 } sigedge_config;
 
 typedef enum sigedge_state {

@@ -16,7 +16,10 @@ client::ConnectionOptions combine_connection_options(
   const InstanceId instance =
       make_instance_id(fmt::format("{} {}", config.device_name, to_string(config.listen_address)));
   return {.proxies = config.proxies,
-          .handshake = {std::move(tls_context), config.service_name, instance},
+          .handshake = {.tls_context = std::move(tls_context),
+                        .service_name = config.service_name,
+                        .instance = instance,
+                        .tls_port = config.tls_port},
           .has_tcp_fallback = config.has_tcp_fallback,
           .silence_timeout = config.silence_timeout,
           .token_path = config.token_path};

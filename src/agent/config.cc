@@ -67,6 +67,7 @@ Result<AgentConfig> load_agent_config(const std::string& path) {
     config.phone_ips = sip_transport::read_ip_addresses(root["phone_ips"]);
     config.device_name = root["device_name"].read_string(read_host_name());
     config.has_tcp_fallback = root["tcp_fallback"].read_boolean(config.has_tcp_fallback);
+    config.tls_port = root["tls_port"].read_integer<std::uint16_t>(1, UINT16_MAX, 0);
     config.silence_timeout =
         root["silence_timeout_s"].read_duration(1s, 1h, config.silence_timeout);
     config.log_level = service::read_log_level(root["log_level"]);

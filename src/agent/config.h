@@ -7,6 +7,7 @@
 //   phone_ips = ["192.168.1.20"]        # optional: phones on other machines
 //   device_name = "desk"                # default: the host name
 //   tcp_fallback = true                 # optional
+//   tls_port = 443                      # optional
 //   silence_timeout_s = 60              # optional
 //   log_level = "info"                  # optional
 //   token_file = "token.jwt"            # replaces tls.certificate and tls.key
@@ -42,6 +43,7 @@ struct AgentConfig {
   std::string device_name;
 
   bool has_tcp_fallback = true;
+  std::uint16_t tls_port = 0;
   Duration silence_timeout = 60s;
   service::LogLevel log_level = service::LogLevel::kInfo;
 };

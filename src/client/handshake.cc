@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "protocol/limits.h"
 #include "protocol/timing.h"
+#include "protocol/tls_framing.h"
 
 namespace sigedge::client {
 namespace {
@@ -49,6 +50,24 @@ std::unique_ptr<net::TlsEngine> create_tls_session(const net::TlsContext& contex
   return std::make_unique<net::TlsSession>(context, net::TlsSide::kClient, std::move(options));
 }
 
+SocketAddress get_stream_destination(const HandshakeOptions& options,
+                                     const SocketAddress& address) {
+  return {address.ip, options.tls_port != 0 ? options.tls_port : address.port};
+}
+
+std::unique_ptr<net::TlsEngine> start_tls_client(const HandshakeOptions& options,
+                                                 std::string_view alpn, const Preamble& preamble) {
+  net::TlsSessionOptions session{.peer_roles = {net::NodeRole::kProxy},
+                                 .alpn = std::string(alpn),
+                                 .server_name = options.service_name,
+                                 .is_middlebox_compatible = options.tls_port != 0};
+  if (options.tls_port != 0) {
+    (alpn.empty() ? session.alpn : session.fallback_alpns.emplace_back()) =
+        encode_preamble_protocol(preamble);
+  }
+  return options.create_tls_engine(*options.tls_context, std::move(session));
+}
+
 HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress& proxy_address) {
   failure.message =
       fmt::format("handshake with {} failed: {}", to_string(proxy_address), failure.message);
@@ -58,8 +77,10 @@ HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress
 Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
     : options_(std::move(options)),
       needs_token_(!options_.stops_at_verdict && !options_.tls_context->has_certificate()),
-      unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
-  if (!options_.waits_for_verdict && !options_.stops_at_verdict) start_tls_session();
+      preamble_(preamble) {
+  if (options_.tls_port == 0) unsent_preamble_ = copy_bytes(encode_preamble(preamble));
+  if (options_.tls_port != 0 || (!options_.waits_for_verdict && !options_.stops_at_verdict))
+    start_tls_session();
 }
 
 void Handshake::set_token(std::string token) {
@@ -68,24 +89,7 @@ void Handshake::set_token(std::string token) {
 }
 
 std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
-  if (!has_verdict()) {
-    const std::size_t size = std::min(input.size(), Verdict::kSize - verdict_bytes_.size());
-    ByteWriter(verdict_bytes_).write_bytes(input.first(size));
-    input = input.subspan(size);
-    if (!has_verdict()) return std::nullopt;
-
-    const std::optional<Verdict> verdict = decode_verdict(verdict_bytes_);
-    if (!verdict) {
-      return HandshakeFailure{fmt::format("the server's first bytes are {}, expected a {} verdict",
-                                          encode_hex(verdict_bytes_), kAlpnProtocol)};
-    }
-    if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
-    if (options_.stops_at_verdict) {
-      return HandshakeFailure{.message = "stopped at the verdict", .was_admitted = true};
-    }
-    if (!tls_session_) start_tls_session();
-  }
-
+  if (!has_verdict_) return handle_verdict_input(input);
   std::optional<HandshakeResult> result = handle_tls_input(input);
   if (!result || *result) return result;
   HandshakeFailure failure = result->error();
@@ -120,10 +124,34 @@ HandshakeFailure Handshake::make_failure(std::string_view reason) const {
 void Handshake::start_tls_session() {
   const std::string_view alpn =
       options_.tls_context->has_certificate() ? kAlpnProtocol : kTokenAlpnProtocol;
-  tls_session_ =
-      options_.create_tls_engine(*options_.tls_context, {.peer_roles = {net::NodeRole::kProxy},
-                                                         .alpn = std::string(alpn),
-                                                         .server_name = options_.service_name});
+  tls_session_ = start_tls_client(options_, options_.stops_at_verdict ? "" : alpn, preamble_);
+}
+
+std::optional<HandshakeResult> Handshake::handle_verdict_input(ByteView input) {
+  ByteWriter(first_input_).write_bytes(input);
+  const std::size_t size =
+      options_.tls_port != 0 ? get_tls_refusal_size(first_input_) : Verdict::kSize;
+  if (first_input_.size() < size) return std::nullopt;
+  has_verdict_ = true;
+  const Bytes bytes = std::exchange(first_input_, {});
+
+  std::optional<Verdict> verdict;
+  if (size != 0) {
+    verdict = decode_verdict(ByteView(bytes).first(size).last(Verdict::kSize));
+  } else if (is_tls_reply(bytes)) {
+    verdict = {.is_admitted = true};
+  }
+  if (!verdict) {
+    return HandshakeFailure{fmt::format(
+        "the server's first bytes are {}, expected a {} verdict",
+        encode_hex(ByteView(bytes).first(std::min(bytes.size(), Verdict::kSize))), kAlpnProtocol)};
+  }
+  if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
+  if (options_.stops_at_verdict) {
+    return HandshakeFailure{.message = "stopped at the verdict", .was_admitted = true};
+  }
+  if (!tls_session_) start_tls_session();
+  return handle_input(ByteView(bytes).subspan(size));
 }
 
 std::optional<HandshakeResult> Handshake::handle_tls_input(ByteView input) {

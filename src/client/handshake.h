@@ -33,10 +33,18 @@ struct HandshakeOptions {
   Duration verdict_timeout = kVerdictTimeout;
   // The key of `tls_context` signs with net::SigningTask::wait_for_signature().
   bool signs_asynchronously = false;
+  // Unless 0, every TCP connection goes to this port, in the form of protocol/tls_framing.h.
+  std::uint16_t tls_port = 0;
   TlsEngineFactory create_tls_engine = create_tls_session;
   // Names the owner of the tokens, to whom saved state is bound. No proxy receives it.
   std::string user;
 };
+
+// Returns where a TCP connection to the proxy at `address` goes.
+SocketAddress get_stream_destination(const HandshakeOptions& options, const SocketAddress& address);
+// An empty `alpn` makes a ClientHello that only asks for a verdict.
+std::unique_ptr<net::TlsEngine> start_tls_client(const HandshakeOptions& options,
+                                                 std::string_view alpn, const Preamble& preamble);
 
 struct HandshakeSuccess {
   FlowGrant grant;
@@ -72,7 +80,7 @@ class Handshake {
   // The token is sent only to a proxy that has proved its certificate.
   void set_token(std::string token);
 
-  [[nodiscard]] bool has_verdict() const { return verdict_bytes_.size() == Verdict::kSize; }
+  [[nodiscard]] bool has_verdict() const { return has_verdict_; }
   // Counts from the start or from set_token(), and grows when the verdict arrives.
   [[nodiscard]] Duration get_timeout() const;
   [[nodiscard]] HandshakeFailure make_timeout_failure() const;
@@ -81,14 +89,17 @@ class Handshake {
 
  private:
   void start_tls_session();
+  std::optional<HandshakeResult> handle_verdict_input(ByteView input);
   std::optional<HandshakeResult> handle_tls_input(ByteView input);
   [[nodiscard]] HandshakeResult interpret_response() const;
 
   HandshakeOptions options_;
   bool needs_token_;
   std::string token_;
+  Preamble preamble_;
   Bytes unsent_preamble_;
-  Bytes verdict_bytes_;
+  Bytes first_input_;  // Until the verdict.
+  bool has_verdict_ = false;
   Bytes response_bytes_;
   std::unique_ptr<net::TlsEngine> tls_session_;
 };

@@ -8,7 +8,6 @@
 #include "client/certificate_expiry.h"
 #include "client/token.h"
 #include "protocol/datagram.h"
-#include "protocol/datagram_stream.h"
 #include "protocol/timing.h"
 #include "sip/privacy.h"
 
@@ -112,12 +111,13 @@ void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end()) return;
   DatagramStream& stream = entry->second;
-  ByteWriter(stream.input).write_bytes(data);
-  const std::size_t consumed_size = consume_framed_datagrams(stream.input, [&](ByteView datagram) {
+  const Result<std::vector<Bytes>> datagrams = stream.codec.read_datagrams(data);
+  if (!datagrams) return handle_stream_close(now, stream_id, datagrams.error().message);
+  write_stream(stream_id, stream.codec.take_output());
+  for (const Bytes& datagram : *datagrams) {
     stream.has_received = true;
     receive_datagram(datagram, {Transport::kTcp, get_ip_version(stream.destination)});
-  });
-  stream.input = copy_bytes(ByteView(stream.input).subspan(consumed_size));
+  }
 }
 
 void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::string_view reason) {
@@ -308,8 +308,8 @@ void Session::send_datagram(const SocketAddress& destination, Transport transpor
   const StreamId stream_id = find_or_open_stream(destination, flow_id);
   DatagramStream& stream = streams_.at(stream_id);
   stream.last_sent_at = now_;
-  FramedDatagramBuffer buffer;
-  driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(frame_datagram(datagram, buffer))});
+  stream.codec.write_datagram(datagram);
+  write_stream(stream_id, stream.codec.take_output());
 }
 
 void Session::start_handshake(const HandshakeRequest& request) {
@@ -328,10 +328,11 @@ void Session::start_handshake(const HandshakeRequest& request) {
 void Session::open_handshake_stream() {
   handshake_->started_at = now_;
   const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
-  driver_events_.emplace_back(OpenStream{handshake_->stream_id, handshake_->request.proxy_address,
-                                         suspects_mtu ? kSafeSegmentSize : 0,
-                                         timing::kHandshakeTimeout});
-  driver_events_.emplace_back(WriteStream{handshake_->stream_id, handshake_->state.take_output()});
+  driver_events_.emplace_back(
+      OpenStream{handshake_->stream_id,
+                 get_stream_destination(handshake_options_, handshake_->request.proxy_address),
+                 suspects_mtu ? kSafeSegmentSize : 0, timing::kHandshakeTimeout});
+  write_stream(handshake_->stream_id, handshake_->state.take_output());
 }
 
 void Session::deliver_message(ByteView content) {
@@ -405,12 +406,16 @@ StreamId Session::find_or_open_stream(const SocketAddress& destination, const Fl
     if (stream.destination == destination && stream.flow_id == flow_id) return stream_id;
   }
   const StreamId stream_id = ++last_stream_id_;
-  streams_.emplace(stream_id, DatagramStream{destination, flow_id});
-  const Preamble preamble{.purpose = ConnectionPurpose::kDatagramStream, .flow_id = flow_id};
-  driver_events_.emplace_back(
-      OpenStream{stream_id, destination, kSafeSegmentSize, kStreamStallTimeout});
-  driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(encode_preamble(preamble))});
+  streams_.emplace(stream_id,
+                   DatagramStream{destination, flow_id, StreamCodec(handshake_options_, flow_id)});
+  driver_events_.emplace_back(OpenStream{stream_id,
+                                         get_stream_destination(handshake_options_, destination),
+                                         kSafeSegmentSize, kStreamStallTimeout});
   return stream_id;
+}
+
+void Session::write_stream(StreamId stream_id, Bytes data) {
+  if (!data.empty()) driver_events_.emplace_back(WriteStream{stream_id, std::move(data)});
 }
 
 void Session::close_streams_unused_since(MonotonicTime time) {
@@ -449,9 +454,7 @@ void Session::advance_handshake(ByteView input) {
 
 void Session::apply_handshake_output() {
   const std::optional<HandshakeResult> result = std::move(handshake_->result);
-  if (Bytes output = handshake_->state.take_output(); !output.empty()) {
-    driver_events_.emplace_back(WriteStream{handshake_->stream_id, std::move(output)});
-  }
+  write_stream(handshake_->stream_id, handshake_->state.take_output());
   if (result) finish_handshake(*result);
 }
 
@@ -481,7 +484,8 @@ void Session::finish_handshake(HandshakeResult result) {
   if (request.stops_at_verdict() && result.error().was_admitted) {
     return client_->handle_admission(now_);
   }
-  const HandshakeFailure failure = add_proxy_address(result.error(), request.proxy_address);
+  const HandshakeFailure failure = add_proxy_address(
+      result.error(), get_stream_destination(handshake_options_, request.proxy_address));
   ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);
   // A revoked flow can expire before its silence shows that it is lost.
   if (failure.is_credential_error) registration_renewer_.record_flow_loss();

@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/session_events.h"
+#include "client/stream_codec.h"
 #include "net/signing_task.h"
 #include "sip/call_isolator.h"
 #include "sip/private_calls.h"
@@ -126,9 +127,9 @@ class Session final : private ClientOutput {
   struct DatagramStream {
     SocketAddress destination;
     FlowId flow_id;
+    StreamCodec codec;
     MonotonicTime last_sent_at;
     bool has_received = false;
-    Bytes input;  // The start of the next datagram.
   };
 
   void send_datagram(const SocketAddress& destination, Transport transport,
@@ -147,6 +148,7 @@ class Session final : private ClientOutput {
   void send_internal_messages();
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
+  void write_stream(StreamId stream_id, Bytes data);
   void close_streams_unused_since(MonotonicTime time);
   void open_handshake_stream();
   void cancel_handshake(MonotonicTime now);

@@ -39,7 +39,7 @@ Result<> write_firewall_rules(const Plan& plan, const std::vector<const Node*>& 
   for (const Node* node : nodes) {
     if ((node->role != Role::kProxy && node->role != Role::kListener) || node->is_excluded)
       continue;
-    for (const char* key : {"listen_address", "websocket.listen_address"}) {
+    for (const char* key : {"listen_address", "tls_listen_address", "websocket.listen_address"}) {
       const Result<std::string> address = read_config_string(plan, *node, key, "");
       if (!address) return address.error();
       if (address->empty()) continue;

@@ -287,6 +287,11 @@ void TcpStream::close_after_flush() {
   state_->flush_task.schedule();
 }
 
+FileDescriptor TcpStream::release_socket() {
+  state_->cancel_events();
+  return std::exchange(state_->socket, {});
+}
+
 void TcpStream::reset_on_destruction(bool is_enabled) {
   const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(state_->socket.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);

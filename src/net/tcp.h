@@ -89,6 +89,8 @@ class TcpStream {
   // Sends the queue and a FIN, and discards input until the peer closes. The caller applies its own
   // timeout to on_close.
   void close_after_flush();
+  // Ends the stream without a callback, and discards its queue and any unconsumed input.
+  FileDescriptor release_socket();
   // Makes destruction, or the end of the process, reset the connection, so that the kernel sends no
   // unacknowledged byte later.
   void reset_on_destruction(bool is_enabled = true);

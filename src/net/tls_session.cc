@@ -291,6 +291,7 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOption
   SSL* const ssl = state_->ssl.get();
   SIGEDGE_CHECK(ssl != nullptr);
   attach_buffers(*ssl, state_->data);
+  if (options.is_middlebox_compatible) SSL_set_options(ssl, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   if (options.verification_time) {
     X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl),
                                options.verification_time->time_since_epoch() / 1s);

@@ -32,6 +32,8 @@ struct TlsSessionOptions {
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.
   std::optional<ClusterTime> verification_time;
+  // Both sides look like a resumed TLS 1.2 session to a firewall (RFC 8446 appendix D.4).
+  bool is_middlebox_compatible = false;
   // The sending key is updated after this many records. RFC 8446 section 5.5 allows 2^24.5.
   std::size_t max_records_per_key = std::size_t{1} << 22;
 };

@@ -88,6 +88,11 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
     config.node = service::read_node_config(root, net::NodeRole::kProxy);
     config.listen_address = root["listen_address"].read_address();
     if (config.listen_address.port == 0) root["listen_address"].reject("a port from 1 to 65535");
+    if (const ConfigValue value = root["tls_listen_address"]; value.is_present()) {
+      const std::uint16_t port = config.tls_listen_address.emplace(value.read_address()).port;
+      if (port == 0 || port == config.listen_address.port)
+        value.reject("a port from 1 to 65535 other than that of listen_address");
+    }
     config.advertised_addresses =
         read_advertised_addresses(root["advertised_addresses"], config.listen_address);
     config.phone_tls = config.node.tls;

@@ -14,6 +14,7 @@ namespace sigedge::proxy {
 struct ProxyConfig {
   service::NodeConfig node;
   SocketAddress listen_address;  // UDP for datagrams; TCP for handshakes and datagram streams.
+  std::optional<SocketAddress> tls_listen_address;  // A further TCP port.
   std::vector<SocketAddress> advertised_addresses;
   std::string service_name;
   net::TlsFiles phone_tls;     // Presented to phones; its authority issues their certificates.

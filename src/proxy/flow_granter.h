@@ -39,6 +39,11 @@ class FlowGranter {
   // Ignores `load.has_store_quorum` and `load.is_draining`.
   AdmissionDecision decide_admission(MonotonicTime now, ProxyLoad load, const IpAddress& source,
                                      const Preamble& preamble);
+  // For the TLS handshake of a datagram stream, which needs no store and continues in a drain.
+  AdmissionDecision decide_stream_admission(MonotonicTime now, const ProxyLoad& load,
+                                            const IpAddress& source, const FlowId& flow_id) {
+    return admission_.decide_admission(now, load, source, flow_id);
+  }
   // Requires an admission. Invokes `on_result` once, possibly before it returns.
   void establish_flow(MonotonicTime now, const AuthenticatedPhone& phone,
                       const FlowIssuer::SecretExporter& export_secret,

@@ -11,6 +11,7 @@
 #include "crypto/system_random.h"
 #include "net/descriptor_reserve.h"
 #include "net/tcp.h"
+#include "protocol/tls_framing.h"
 #include "proxy/handshake_session.h"
 #include "proxy/handshake_thread_pool.h"
 #include "proxy/source_key.h"
@@ -49,6 +50,8 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   Bytes input;  // Not yet passed to a step.
   std::size_t total_input_size = 0;
   bool is_verdict_sent = false;
+  bool is_tls_framed = false;
+  std::optional<FlowId> stream_flow_id;  // Set if it is to carry datagrams.
 
   // A stream would read past the preamble, so it takes over the socket only afterwards.
   net::FileDescriptor socket;
@@ -95,9 +98,14 @@ class HandshakeService::State {
             get_system_random()),
         connection_shares_({.capacity = options.max_connection_count}),
         sweep_timer_(loop, [this] { close_expired_connections(); }),
-        listener_(loop, configure_listener(std::move(socket)),
-                  std::bind_front(&State::accept_connection, this)),
-        thread_pool_(options.thread_count, options.max_connection_count) {}
+        thread_pool_(options.thread_count, options.max_connection_count) {
+    add_listener(std::move(socket));
+  }
+
+  void add_listener(net::FileDescriptor socket) {
+    listeners_.emplace_back(loop_, configure_listener(std::move(socket)),
+                            std::bind_front(&State::accept_connection, this));
+  }
 
   void set_view(IssuerView view) { granter_.set_view(std::move(view)); }
   void start_drain() { granter_.start_drain(); }
@@ -133,26 +141,36 @@ class HandshakeService::State {
     read_preamble(connection);
   }
 
-  // Waiting for input would occupy the reserve. A datagram stream has no verdict, and is only
+  // Waiting for input would occupy the reserve. A plain datagram stream has no verdict, and is only
   // closed.
   void refuse_without_descriptors(Connection& connection, const Error& error) {
     service::log_warning("refusing a connection", {{"peer", connection.peer}, {"error", error}});
-    receive_up_to(connection.socket, Preamble::kSize, connection.input);
-    const std::optional<Preamble> preamble = decode_preamble(connection.input);
-    if (!preamble || preamble->purpose == ConnectionPurpose::kDatagramStream) {
+    receive_up_to(connection.socket, kMaxHandshakeInputSize, connection.input);
+    const ByteView input = connection.input;
+    connection.is_tls_framed = peek_tls_record_size(input).has_value();
+    const auto preamble = decode_preamble(input.first(std::min(input.size(), Preamble::kSize)));
+    if (!connection.is_tls_framed &&
+        (!preamble || preamble->purpose == ConnectionPurpose::kDatagramStream)) {
       return remove_connection(connection);
     }
-    receive_up_to(connection.socket, kMaxHandshakeInputSize, connection.input);
     send_refusal(connection, {RefusalReason::kFileDescriptors, kDescriptorRetryDelay});
   }
 
   void read_preamble(Connection& connection) {
-    if (!receive_up_to(connection.socket, Preamble::kSize, connection.input)) {
+    Bytes& input = connection.input;
+    const auto get_expected_size = [&] {
+      return std::clamp(peek_tls_record_size(input).value_or(0), Preamble::kSize,
+                        kMaxHandshakeInputSize);
+    };
+    // The first read reveals the size of a ClientHello.
+    for (std::size_t size = 0; size != get_expected_size();) {
+      size = get_expected_size();
+      if (receive_up_to(connection.socket, size, input)) continue;
       // A load balancer's health check sends nothing, and is no failed handshake.
-      if (connection.input.empty()) return remove_connection(connection);
+      if (input.empty()) return remove_connection(connection);
       return abort_connection(connection, FailureReason::kClosed);
     }
-    if (connection.input.size() < Preamble::kSize) {
+    if (input.size() < get_expected_size()) {
       if (connection.preamble_watcher) return;
       connection.preamble_watcher.emplace(
           loop_, connection.socket.get(), net::IoEvents{.readable = true},
@@ -160,20 +178,40 @@ class HandshakeService::State {
       return;
     }
     connection.preamble_watcher.reset();
-
-    const std::optional<Preamble> preamble = decode_preamble(std::exchange(connection.input, {}));
-    if (!preamble) return abort_connection(connection, FailureReason::kMalformed);
-    if (preamble->purpose == ConnectionPurpose::kDatagramStream) {
-      return transfer_datagram_stream(connection, preamble->flow_id);
-    }
-    start_handshake(connection, *preamble);
+    handle_preamble(connection, std::exchange(input, {}));
   }
 
-  void transfer_datagram_stream(Connection& connection, const FlowId& flow_id) {
-    if (!granter_.is_valid_flow_id(flow_id)) {
+  void handle_preamble(Connection& connection, Bytes input) {
+    connection.is_tls_framed = peek_tls_record_size(input).has_value();
+    const ClientHelloPreamble hello =
+        connection.is_tls_framed ? find_preamble(input) : ClientHelloPreamble{};
+    const std::optional<Preamble> preamble =
+        connection.is_tls_framed ? hello.preamble : decode_preamble(input);
+    if (preamble && preamble->purpose == ConnectionPurpose::kDatagramStream)
+      connection.stream_flow_id = preamble->flow_id;
+    if (!preamble || (connection.stream_flow_id && !granter_.is_valid_flow_id(preamble->flow_id))) {
       return abort_connection(connection, FailureReason::kMalformed);
     }
-    callbacks_.adopt_datagram_stream(std::move(connection.socket), connection.peer, flow_id);
+    if (!connection.is_tls_framed) {
+      if (connection.stream_flow_id)
+        return transfer_stream(connection, {std::move(connection.socket)});
+      // The ClientHello usually arrives with the preamble. Queueing its step now lets the next
+      // admission decision account for it.
+      input.clear();
+      receive_up_to(connection.socket, kMaxHandshakeInputSize, input);
+    }
+    const AdmissionDecision decision =
+        decide_admission(connection.peer, *preamble, !input.empty() && !hello.is_check);
+    if (const auto* refusal = std::get_if<Refusal>(&decision))
+      return send_refusal(connection, *refusal);
+    if (hello.is_check) return send_final_verdict(connection, {.is_admitted = true});
+    start_handshake(connection, std::get<HandshakePriority>(decision), input);
+  }
+
+  void transfer_stream(Connection& connection, AcceptedStream stream) {
+    stream.peer = connection.peer;
+    stream.ciphertext = std::move(connection.input);
+    callbacks_.adopt_datagram_stream(std::move(stream), *connection.stream_flow_id);
     remove_connection(connection);
   }
 
@@ -186,25 +224,17 @@ class HandshakeService::State {
     }
     load.is_worker_overloaded = callbacks_.is_worker_overloaded();
     load.link_interval = callbacks_.get_link_interval();
-    const AdmissionDecision decision = granter_.decide_admission(now, load, peer.ip, preamble);
+    const AdmissionDecision decision =
+        preamble.purpose == ConnectionPurpose::kDatagramStream
+            ? granter_.decide_stream_admission(now, load, peer.ip, preamble.flow_id)
+            : granter_.decide_admission(now, load, peer.ip, preamble);
     if (!has_client_hello && !std::holds_alternative<Refusal>(decision)) {
       reserved_until_ = std::max(reserved_until_, now) + load.handshake_interval;
     }
     return decision;
   }
 
-  void start_handshake(Connection& connection, const Preamble& preamble) {
-    // The ClientHello usually arrives with the preamble. Queueing its step now lets the next
-    // admission decision account for it.
-    Bytes client_hello;
-    receive_up_to(connection.socket, kMaxHandshakeInputSize, client_hello);
-
-    const AdmissionDecision decision =
-        decide_admission(connection.peer, preamble, !client_hello.empty());
-    if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-      return send_refusal(connection, *refusal);
-    }
-
+  void start_handshake(Connection& connection, HandshakePriority priority, ByteView client_hello) {
     const auto on_data = [this, &connection](ByteView data) {
       handle_tls_input(connection, data);
       return data.size();
@@ -218,9 +248,12 @@ class HandshakeService::State {
                               net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close});
 
     connection.phase = Phase::kTlsInput;
-    connection.priority = std::get<HandshakePriority>(decision);
+    connection.priority = priority;
+    SessionKind kind =
+        connection.is_tls_framed ? SessionKind::kTlsFramedHandshake : SessionKind::kHandshake;
+    if (connection.stream_flow_id) kind = SessionKind::kDatagramStream;
     connection.session = std::make_shared<HandshakeSession>(
-        *tls_context_, options_.token_verifier.get(), *callbacks_.get_cluster_time());
+        kind, *tls_context_, options_.token_verifier.get(), *callbacks_.get_cluster_time());
     // Otherwise the verdict shares a segment with the ServerHello.
     if (client_hello.empty()) send_admission(connection);
     handle_tls_input(connection, client_hello);
@@ -231,13 +264,18 @@ class HandshakeService::State {
   // itself.
   void send_refusal(Connection& connection, const Refusal& refusal) {
     metrics_.count_refusal(refusal.reason);
-    const auto verdict = encode_verdict({.retry_after = refusal.retry_after});
-    send(connection.socket.get(), verdict.data(), verdict.size(), MSG_NOSIGNAL | MSG_MORE);
+    send_final_verdict(connection, {.retry_after = refusal.retry_after});
+  }
+
+  void send_final_verdict(Connection& connection, const Verdict& verdict) {
+    const Bytes bytes = connection.is_tls_framed ? encode_tls_verdict(verdict)
+                                                 : copy_bytes(encode_verdict(verdict));
+    send(connection.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_MORE);
     remove_connection(connection);
   }
 
   static void send_admission(Connection& connection) {
-    if (std::exchange(connection.is_verdict_sent, true)) return;
+    if (connection.is_tls_framed || std::exchange(connection.is_verdict_sent, true)) return;
     connection.stream->write(encode_verdict({.is_admitted = true}));
   }
 
@@ -278,6 +316,10 @@ class HandshakeService::State {
           HandshakePriority::kInProgress) {
         set_timeout(connection, options_.step_timeout);
       }
+    }
+    if (std::optional<AcceptedStream> stream = connection.session->take_stream()) {
+      stream->socket = connection.stream->release_socket();
+      return transfer_stream(connection, *std::move(stream));
     }
     const std::optional<LoginResult>& result = connection.session->get_result();
     if (!result) return submit_tls_step(connection);
@@ -418,7 +460,7 @@ class HandshakeService::State {
   FairPool connection_shares_;
   std::list<Connection*> excess_connections_;  // Oldest first.
   net::Timer sweep_timer_;
-  net::TcpListener listener_;
+  std::list<net::TcpListener> listeners_;
   HandshakeThreadPool thread_pool_;  // Last, because its threads use the other members.
 };
 
@@ -433,6 +475,10 @@ HandshakeService::HandshakeService(net::EventLoop& loop, net::FileDescriptor soc
 }
 
 HandshakeService::~HandshakeService() = default;
+
+void HandshakeService::add_listener(net::FileDescriptor socket) {
+  state_->add_listener(std::move(socket));
+}
 
 void HandshakeService::set_view(IssuerView view) { state_->set_view(std::move(view)); }
 

@@ -6,6 +6,7 @@
 #include "net/event_loop.h"
 #include "net/file_descriptor.h"
 #include "net/tls_context.h"
+#include "proxy/accepted_stream.h"
 #include "proxy/flow_granter.h"
 #include "proxy/handshake_options.h"
 #include "service/metrics.h"
@@ -19,18 +20,16 @@ struct HandshakeCallbacks {
   decltype(StoreCallbacks::write_record) write_record;
   std::function<bool()> is_worker_overloaded;
   std::function<Duration()> get_link_interval = [] { return Duration(); };  // See ProxyLoad.
-  // Takes over a kDatagramStream connection, of which exactly the preamble has been read. `flow_id`
-  // has a valid tag, but the peer is not authenticated.
-  std::function<void(net::FileDescriptor socket, const SocketAddress& peer, const FlowId& flow_id)>
-      adopt_datagram_stream;
+  // Takes over a kDatagramStream connection. `flow_id` has a valid tag.
+  std::function<void(AcceptedStream stream, const FlowId& flow_id)> adopt_datagram_stream;
   // Optional. An authenticated phone got no flow.
   std::function<void(std::string_view identity, const EndpointId& endpoint, std::string_view text)>
       record_rejection;
 };
 
-// Serves a proxy's TCP port (protocol/handshake_messages.h). Sockets and admission are handled on
-// `loop`, so refusals stay fast under overload; public-key work runs on the service's own
-// low-priority threads. The rules in net/event_loop.h apply.
+// Serves a proxy's TCP ports (protocol/handshake_messages.h and tls_framing.h). Sockets and
+// admission are handled on `loop`, so refusals stay fast under overload; public-key work runs on
+// the service's own low-priority threads. The rules in net/event_loop.h apply.
 class HandshakeService {
  public:
   // Takes a socket from listen_tcp_socket(). `tls_context` has the proxy's certificate and trusts
@@ -43,6 +42,8 @@ class HandshakeService {
   HandshakeService& operator=(const HandshakeService&) = delete;
   ~HandshakeService();
 
+  // Serves a further socket alike.
+  void add_listener(net::FileDescriptor socket);
   void set_view(IssuerView view);
   // Refuses all later handshakes with a retry hint. Those in progress complete.
   void start_drain();

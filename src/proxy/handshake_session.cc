@@ -1,11 +1,19 @@
 #include "proxy/handshake_session.h"
 
+#include "protocol/tls_framing.h"
+
 namespace sigedge::proxy {
 
 void HandshakeSession::process_input(ByteView input) {
   if (!tls_session_) {
-    net::TlsSessionOptions options{.alpn = std::string(kAlpnProtocol), .verification_time = now_};
-    if (token_verifier_ != nullptr) options.anonymous_alpns.emplace_back(kTokenAlpnProtocol);
+    net::TlsSessionOptions options{.alpn = std::string(kAlpnProtocol),
+                                   .verification_time = now_,
+                                   .is_middlebox_compatible = kind_ != SessionKind::kHandshake};
+    if (kind_ == SessionKind::kDatagramStream) {
+      options.anonymous_alpns.emplace_back(kStreamAlpnProtocol);
+    } else if (token_verifier_ != nullptr) {
+      options.anonymous_alpns.emplace_back(kTokenAlpnProtocol);
+    }
     tls_session_.emplace(context_, net::TlsSide::kServer, std::move(options));
   }
   if (const Result<> processed = tls_session_->process_input(input, plaintext_); !processed) {
@@ -15,9 +23,23 @@ void HandshakeSession::process_input(ByteView input) {
                      processed.error().message};
     return;
   }
+  if (kind_ == SessionKind::kDatagramStream) {
+    if (tls_session_->is_established() && tls_session_->get_alpn() != kStreamAlpnProtocol) {
+      result_ =
+          LoginFailure{HandshakeFailureReason::kMalformed, "a stream's preamble in a handshake"};
+    }
+    return;
+  }
   const bool expects_token = tls_session_->get_alpn() == kTokenAlpnProtocol;
   if (is_flow_request_complete(plaintext_, expects_token))
     result_ = authenticate_phone(expects_token);
+}
+
+std::optional<AcceptedStream> HandshakeSession::take_stream() {
+  if (kind_ != SessionKind::kDatagramStream || result_ || !tls_session_->is_established())
+    return std::nullopt;
+  return AcceptedStream{.tls_session = std::make_unique<net::TlsSession>(*std::move(tls_session_)),
+                        .plaintext = std::move(plaintext_)};
 }
 
 LoginResult HandshakeSession::authenticate_phone(bool expects_token) const {

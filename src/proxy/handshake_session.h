@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "net/tls_session.h"
+#include "proxy/accepted_stream.h"
 #include "proxy/flow_issuer.h"
 #include "proxy/handshake_metrics.h"
 #include "proxy/token_verifier.h"
@@ -17,14 +18,16 @@ struct LoginFailure {
 
 using LoginResult = Result<AuthenticatedPhone, LoginFailure>;
 
+enum class SessionKind : std::uint8_t { kHandshake, kTlsFramedHandshake, kDatagramStream };
+
 // The proxy's side of one admitted connection, from the ClientHello until it knows the phone. This
 // is all of a handshake's public-key work. It performs no I/O. Not thread-safe.
 class HandshakeSession {
  public:
   // `token_verifier` may be null. Both must outlive the session.
-  HandshakeSession(const net::TlsContext& context, const TokenVerifier* token_verifier,
-                   ClusterTime now)
-      : context_(context), token_verifier_(token_verifier), now_(now) {}
+  HandshakeSession(SessionKind kind, const net::TlsContext& context,
+                   const TokenVerifier* token_verifier, ClusterTime now)
+      : kind_(kind), context_(context), token_verifier_(token_verifier), now_(now) {}
 
   // Must not be called once there is a result.
   void process_input(ByteView input);
@@ -32,10 +35,13 @@ class HandshakeSession {
   [[nodiscard]] std::optional<LoginResult>& get_result() { return result_; }
   // Requires a call of process_input().
   [[nodiscard]] net::TlsSession& get_tls_session() { return *tls_session_; }
+  // A datagram stream has a result only if it fails. Once it is open, this moves its TLS state out.
+  std::optional<AcceptedStream> take_stream();
 
  private:
   [[nodiscard]] LoginResult authenticate_phone(bool expects_token) const;
 
+  SessionKind kind_;
   const net::TlsContext& context_;
   const TokenVerifier* token_verifier_;
   ClusterTime now_;

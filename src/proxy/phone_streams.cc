@@ -50,7 +50,8 @@ PhoneStreams::PhoneStreams(net::EventLoop& loop, std::size_t max_stream_count,
           {.capacity = max_stream_count,
            .max_share = std::max(max_stream_count / kStreamShareDivisor, kMinStreamShare)}) {}
 
-void PhoneStreams::adopt_stream(net::FileDescriptor socket, const SocketAddress& peer) {
+void PhoneStreams::adopt_stream(AcceptedStream accepted) {
+  const SocketAddress& peer = accepted.peer;
   streams_.erase(peer);
   if (streams_.size() == max_stream_count_) {
     if (anonymous_peers_.empty()) {
@@ -59,7 +60,11 @@ void PhoneStreams::adopt_stream(net::FileDescriptor socket, const SocketAddress&
     }
     streams_.erase(streams_.find(anonymous_peers_.front()));
   }
-  streams_.try_emplace(peer, *this, std::move(socket), peer);
+  Stream& stream =
+      streams_.try_emplace(peer, *this, std::move(accepted.socket), peer).first->second;
+  stream.tls_session = std::move(accepted.tls_session);
+  stream.plaintext = std::move(accepted.plaintext);
+  receive_bytes(peer, accepted.ciphertext);
 }
 
 void PhoneStreams::confirm_stream(const SocketAddress& peer, IdentityHash identity) {
@@ -87,15 +92,36 @@ void PhoneStreams::reject_stream(const SocketAddress& peer) {
 }
 
 void PhoneStreams::send_datagram(const SocketAddress& peer, ByteView datagram) {
-  const auto stream = streams_.find(peer);
-  FramedDatagramBuffer buffer;
-  if (stream == streams_.end() ||
-      !stream->second.connection.write(frame_datagram(datagram, buffer))) {
+  const auto entry = streams_.find(peer);
+  // A TLS record cannot be dropped once it is sealed, so the queue keeps room for one.
+  if (entry == streams_.end() || entry->second.connection.get_queued_byte_count() >
+                                     kMaxStreamQueueSize - 2 * kMaxFramedDatagramSize) {
     ++send_drop_count_;
+    return;
   }
+  Stream& stream = entry->second;
+  FramedDatagramBuffer buffer;
+  ByteView bytes = frame_datagram(datagram, buffer);
+  if (stream.tls_session) {
+    stream.tls_session->write_plaintext(bytes);
+    bytes = stream.tls_session->get_output();
+  }
+  if (!stream.connection.write(bytes)) ++send_drop_count_;
+  if (stream.tls_session) stream.tls_session->clear_output();
 }
 
 std::size_t PhoneStreams::receive_bytes(const SocketAddress& peer, ByteView data) {
+  Stream& stream = streams_.at(peer);
+  if (!stream.tls_session) return receive_datagrams(peer, data);
+  const Result<> result = stream.tls_session->process_input(data, stream.plaintext);
+  stream.plaintext =
+      copy_bytes(ByteView(stream.plaintext).subspan(receive_datagrams(peer, stream.plaintext)));
+  if (!result || stream.plaintext.size() > kMaxFramedDatagramSize)
+    stream.close_timer.start_after(0s);
+  return data.size();
+}
+
+std::size_t PhoneStreams::receive_datagrams(const SocketAddress& peer, ByteView data) {
   const MonotonicTime now = net::read_monotonic_time();
   return consume_framed_datagrams(data, [&](ByteView datagram) {
     handler_(now, {peer, Transport::kTcp}, datagram);

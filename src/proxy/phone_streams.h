@@ -7,6 +7,7 @@
 
 #include "base/fair_pool.h"
 #include "net/tcp.h"
+#include "proxy/accepted_stream.h"
 #include "proxy/phone_socket.h"
 
 namespace sigedge::proxy {
@@ -21,7 +22,7 @@ class PhoneStreams {
   PhoneStreams(net::EventLoop& loop, std::size_t max_stream_count, Duration idle_timeout,
                DatagramHandler handler);
 
-  void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
+  void adopt_stream(AcceptedStream accepted);
   // A fresh, authentic datagram of `identity` arrived from `peer`. Nothing else keeps it open.
   void confirm_stream(const SocketAddress& peer, IdentityHash identity);
   // Closes the stream soon, unless it has been confirmed.
@@ -39,11 +40,14 @@ class PhoneStreams {
     PhoneStreams& owner;
     net::TcpStream connection;
     net::Timer close_timer;
+    std::unique_ptr<net::TlsEngine> tls_session;  // May be null.
+    Bytes plaintext;                              // The start of the next datagram inside it.
     std::optional<IdentityHash> identity;
     std::list<SocketAddress>::iterator anonymous_entry;  // Valid without `identity`.
   };
 
   std::size_t receive_bytes(const SocketAddress& peer, ByteView data);
+  std::size_t receive_datagrams(const SocketAddress& peer, ByteView data);
 
   net::EventLoop& loop_;
   std::size_t max_stream_count_;

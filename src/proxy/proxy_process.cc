@@ -164,6 +164,9 @@ Result<> run_proxy(const ProxyConfig& config) {
   // process join that proxy's UDP sockets.
   auto listener = net::listen_tcp_socket(config.listen_address);
   if (!listener) return listener.error();
+  auto tls_listener = config.tls_listen_address ? net::listen_tcp_socket(*config.tls_listen_address)
+                                                : net::FileDescriptor();
+  if (!tls_listener) return tls_listener.error();
   auto worker_sockets =
       bind_worker_sockets(config.listen_address, config.worker.worker_count,
                           {.receive_buffer_size = config.socket_buffer_size,
@@ -176,7 +179,8 @@ Result<> run_proxy(const ProxyConfig& config) {
     if (!moved) service::log_warning("cannot move address hints", {{"error", moved.error()}});
   }
 
-  ProxyProcess process(config, **node, {*std::move(listener), *std::move(worker_sockets)},
+  ProxyProcess process(config, **node,
+                       {*std::move(listener), *std::move(worker_sockets), *std::move(tls_listener)},
                        *phone_tls_context);
   return (*node)->run();
 }

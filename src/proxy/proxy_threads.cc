@@ -49,6 +49,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
                                make_handshake_callbacks(), node.get_metrics());
+    if (sockets.tls_listener) handshake_service_->add_listener(std::move(sockets.tls_listener));
     service::Gauge& unreachable_stores = node.get_metrics().add_gauge(
         "sigedge_unreachable_stores", "Stores of the partition map that do not answer this proxy.");
     service::Gauge& unwritable_partitions = node.get_metrics().add_gauge(
@@ -135,15 +136,14 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
            });
   };
   callbacks.get_link_interval = [this] { return capacity_.get_handshake_interval(); };
-  callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
-                                           const FlowId& flow_id) {
+  callbacks.adopt_datagram_stream = [this](AcceptedStream stream, const FlowId& flow_id) {
     WorkerThread& worker = workers_[select_worker(get_shard(flow_id), workers_.size())];
     // Phones take dropped keepalives for blocked UDP, and a stream costs more than datagrams.
     if (worker.runtime->get_shed_level() >= ShedLevel::kKeepalives) return;
     // A task must be copyable.
     worker.thread.get_loop().post(
-        [&worker, peer, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
-          worker.runtime->adopt_stream(std::move(*socket), peer);
+        [&worker, stream = std::make_shared<AcceptedStream>(std::move(stream))] {
+          worker.runtime->adopt_stream(std::move(*stream));
         });
   };
   callbacks.record_rejection =

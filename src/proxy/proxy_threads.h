@@ -12,6 +12,7 @@ namespace sigedge::proxy {
 struct ProxySockets {
   net::FileDescriptor listener;
   std::vector<WorkerSockets> worker_sockets;
+  net::FileDescriptor tls_listener;  // May be empty.
 };
 
 // A proxy's worker threads, its trunk and handshake threads and the writer of its hints. They share

@@ -67,9 +67,9 @@ void WorkerRuntime::set_view(const ClusterView& view) {
   publish_route_planner();
 }
 
-void WorkerRuntime::adopt_stream(net::FileDescriptor socket, const SocketAddress& peer) {
+void WorkerRuntime::adopt_stream(AcceptedStream stream) {
   // A phone repeats a connection that is closed, but not a datagram that TCP has delivered.
-  if (lifecycle_.get_worker() != nullptr) streams_.adopt_stream(std::move(socket), peer);
+  if (lifecycle_.get_worker() != nullptr) streams_.adopt_stream(std::move(stream));
 }
 
 void WorkerRuntime::start_drain() { lifecycle_.start_drain(net::read_monotonic_time()); }

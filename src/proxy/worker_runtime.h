@@ -41,7 +41,7 @@ class WorkerRuntime final : private WorkerOutput {
                 const WorkerContext& context);
 
   void set_view(const ClusterView& view);
-  void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
+  void adopt_stream(AcceptedStream stream);
   void start_drain();
   // Returns null until the worker has started.
   [[nodiscard]] const FlowTable* find_flow_table();

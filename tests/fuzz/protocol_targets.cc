@@ -5,6 +5,7 @@
 #include "protocol/datagram_stream.h"
 #include "protocol/flow_id.h"
 #include "protocol/renewal_proof.h"
+#include "protocol/tls_framing.h"
 
 namespace sigedge::fuzz {
 namespace {
@@ -60,6 +61,7 @@ FuzzTarget make_handshake_target() {
   const auto test_input = [renewal](ByteView input) {
     check_round_trip(input, decode_preamble, encode_preamble);
     check_round_trip(input, decode_verdict, encode_verdict);
+    std::ignore = find_preamble(input);
     check_round_trip(input, decode_flow_request, encode_flow_request);
     check_round_trip(input, decode_flow_response, encode_flow_response);
     if (const std::optional<Preamble> preamble = decode_preamble(input)) {

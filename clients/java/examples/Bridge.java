@@ -48,6 +48,7 @@ public final class Bridge {
     }
     config.authorityPem = readFile(arguments[4]);
     config.instance = arguments[5];
+    config.tlsPort = Integer.parseInt(System.getenv().getOrDefault("TLS_PORT", "0"));
     client = new Client(config, System::nanoTime);
     statePath = arguments.length > 7 ? Paths.get(arguments[7]).toAbsolutePath() : null;
     if (statePath != null && Files.exists(statePath)) client.resume(Files.readAllBytes(statePath));

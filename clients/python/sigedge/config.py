@@ -30,6 +30,7 @@ class Config:
     instance_id: bytes
     user: str | None = None
     disable_tcp_fallback: bool = False
+    tls_port: int | None = None
 
     def __post_init__(self) -> None:
         if len(self.instance_id) != INSTANCE_ID_SIZE:
@@ -38,6 +39,8 @@ class Config:
             )
         if not self.proxy_addresses:
             raise ValueError("proxy_addresses is empty, expected at least one (host, port)")
+        if self.tls_port is not None and not 1 <= self.tls_port <= 65535:
+            raise ValueError(f"tls_port is {self.tls_port}, expected 1 to 65535")
         for _, port in self.proxy_addresses:
             if not 1 <= port <= 65535:
                 raise ValueError(f"proxy_addresses has port {port}, expected 1 to 65535")

@@ -55,6 +55,7 @@ class _ConfigStruct(ctypes.Structure):
         ("instance", c_char_p), ("credentials_are_pem", c_bool), ("disable_tcp_fallback", c_bool),
         ("sign", c_void_p), ("sign_data", c_void_p), ("instance_id", c_char_p),
         ("signs_asynchronously", c_bool), ("uses_token", c_bool), ("user", c_char_p),
+        ("tls_port", c_uint16),
     ]
 
 
@@ -149,6 +150,7 @@ class NativeClient:
             disable_tcp_fallback=config.disable_tcp_fallback,
             user=config.user.encode() if config.user else None,
             uses_token=config.token_provider is not None,
+            tls_port=config.tls_port or 0,
         )
         self._library = load_library()
         self._callback = _Callback(convert_event)

@@ -89,6 +89,7 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
                           : InstanceId{copy_prefix<InstanceId::kSize>(
                                 ByteView(config.instance_id, InstanceId::kSize))},
           .signs_asynchronously = config.signs_asynchronously,
+          .tls_port = config.tls_port,
           .user = config.user != nullptr ? config.user : ""};
 }
 

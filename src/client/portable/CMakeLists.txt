@@ -31,7 +31,7 @@ set(sources
   base/bytes base/fair_pool base/phone_uri base/quote base/socket_address
   crypto/aead_backends/openssl crypto/hash_backends/openssl crypto/key_ring crypto/system_random
   protocol/datagram protocol/frames protocol/handshake_messages protocol/identifiers
-  protocol/renewal_proof protocol/route_list
+  protocol/renewal_proof protocol/route_list protocol/tls_framing
   messaging/message_receiver messaging/message_sender
   sip/call_isolator sip/dialog_reference sip/message sip/message_editor sip/privacy
   sip/private_calls sip/registration_renewer sip/request_filter sip/request_priority
@@ -40,7 +40,7 @@ set(sources
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
   client/path_carrier client/path_model client/path_ranking client/path_search
   client/handshake client/nat64 client/route_table client/authority_digest client/flow_resumption client/saved_flow
-  client/session
+  client/session client/stream_codec
   client/library/conversions client/library/failure_guard client/library/session_api)
 if(WIN32)
   list(APPEND sources client/portable/windows_process_ownership)

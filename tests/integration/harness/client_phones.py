@@ -26,8 +26,10 @@ class PhoneFactory(contextlib.ExitStack):
         ports: PortAllocator,
         log_directory: Path,
         token_path: Path | None = None,
+        tls_port: int | None = None,
     ) -> None:
         super().__init__()
+        self._options: dict[str, Any] = {"tls_port": tls_port} if tls_port else {}
         self._token_path = token_path
         self._cluster = cluster
         self._ports = ports
@@ -50,16 +52,21 @@ class PhoneFactory(contextlib.ExitStack):
             return self._read_token(was_refused)
 
         if not self._token_path:
-            return {}
-        return {"certificate_path": None, "key_path": None, "token_provider": get_token}
+            return self._options
+        return dict(self._options, certificate_path=None, key_path=None, token_provider=get_token)
 
     def _open_library(self) -> LibraryPhone:
-        return LibraryPhone(self._cluster, self._read_token if self._token_path else None)
+        get_token = self._read_token if self._token_path else None
+        return LibraryPhone(self._cluster, get_token, **self._options)
 
     def _open_socket(self, kind: str) -> SipSocket:
         address = self._ports.allocate_address()
         if kind == "agent":
             path = self._token_path and self._cluster.write_token_agent_config(self._token_path)
+            if self._options:
+                text = (path or self._cluster.agent_config_path).read_text()
+                path = self._cluster.directory / "agent-tls.toml"
+                path.write_text(f"tls_port = {self._options['tls_port']}\n{text}")
             agent = self._cluster.start_agent(config_path=path)
             self.callback(agent.kill)
             return SipSocket(address, Peer(agent.address, "tcp"))
@@ -68,7 +75,8 @@ class PhoneFactory(contextlib.ExitStack):
         if self._token_path:
             config |= {"certificate": "--token", "key": self._token_path}
         arguments = [*config.values(), peer.address.port, address.port]
-        command = [*get_bridge_command(kind), *arguments]
+        variables = [f"{name.upper()}={value}" for name, value in self._options.items()]
+        command = ["env", *variables, *get_bridge_command(kind), *arguments]
         bridge = self.enter_context(ChildProcess(command, self._log_directory / "bridge.log"))
         wait_until(lambda: re.search("routes=[23]", bridge.read_log()), "two routes answer", 180)
         return SipSocket(address, peer)

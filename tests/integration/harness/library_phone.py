@@ -48,6 +48,7 @@ class ConfigStruct(ctypes.Structure):
         ("signs_asynchronously", ctypes.c_bool),
         ("uses_token", ctypes.c_bool),
         ("user", ctypes.c_char_p),
+        ("tls_port", ctypes.c_uint16),
     ]
 
 

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "client/handshake_driver.h"
+#include "client/stream_codec.h"
 #include "crypto/system_random.h"
 #include "protocol/flow_id.h"
 #include "protocol/renewal_proof.h"
@@ -43,9 +44,8 @@ class HandshakeServiceTest : public testing::Test {
       complete_write_ = std::move(on_complete);
       if (completes_writes_) complete_write_(true);
     };
-    callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress&,
-                                             const FlowId& flow_id) {
-      adopted_streams_[flow_id] = std::move(socket);
+    callbacks.adopt_datagram_stream = [this](AcceptedStream stream, const FlowId& flow_id) {
+      adopted_streams_[flow_id] = std::move(stream.socket);
     };
     service_.emplace(loop_, std::move(listening_socket_), options_,
                      certificates_.create_node_context(net::NodeRole::kProxy), view_, callbacks,
@@ -243,7 +243,50 @@ TEST_F(HandshakeServiceTest, OnlyAValidRenewalProofPassesAnOverload) {
   expect_count("handshake_refusals", "data_path_load", 2);
 }
 
-TEST_F(HandshakeServiceTest, BothEndsAcceptInputInSmallPieces) {
+TEST_F(HandshakeServiceTest, TlsFramingKeepsRetryHintsRenewalProofsAndAdmissionChecks) {
+  phone_.tls_port = address_.port;
+  start_service();
+  const FlowGrant grant = run_handshake()->grant;
+  phone_.stops_at_verdict = true;
+  EXPECT_TRUE(run_handshake().error().was_admitted);
+  is_worker_overloaded_ = true;
+  EXPECT_FALSE(run_handshake().error().was_admitted);
+  phone_.stops_at_verdict = false;
+  EXPECT_GE(run_handshake().error().retry_after, 500ms);
+  EXPECT_TRUE(
+      run_handshake(make_renewal_preamble(grant.flow_id, grant.renewal_key, *cluster_time_)));
+  expect_count("handshakes", "established", 2);
+  expect_count("handshakes", "failed", 0);
+}
+
+TEST_F(HandshakeServiceTest, TlsStreamNeedsAValidFlowIdButNoStoreAndGetsNoFlow) {
+  phone_.tls_port = address_.port;
+  has_store_quorum_ = false;
+  start_service();
+  service_->start_drain();
+  const FlowId flow_id = generate_flow_id(*view_.key_ring, {}, *cluster_time_, get_system_random());
+  EXPECT_FALSE(run_handshake({ConnectionPurpose::kDatagramStream, flow_id}));
+  open_raw_connection(client::StreamCodec(phone_, FlowId{{7}}).take_output());
+  ASSERT_TRUE(wait_for_closed_count(1));
+  EXPECT_TRUE(raw_input_.empty() && records_.empty() && adopted_streams_.empty());
+
+  client::StreamCodec codec(phone_, flow_id);
+  open_raw_connection({});
+  EXPECT_TRUE(loop_.run_until(
+      [&] {
+        SIGEDGE_CHECK(codec.read_datagrams(std::exchange(raw_input_, {})));
+        raw_connections_.back().write(codec.take_output());
+        return adopted_streams_.contains(flow_id);
+      },
+      30s));
+}
+
+class HandshakeFramingTest : public HandshakeServiceTest,
+                             public testing::WithParamInterface<std::uint16_t> {};
+INSTANTIATE_TEST_SUITE_P(TlsPorts, HandshakeFramingTest, testing::Values(0, 443));
+
+TEST_P(HandshakeFramingTest, BothEndsAcceptInputInSmallPieces) {
+  phone_.tls_port = GetParam();
   options_.step_timeout = 60s;
   start_service();
   client::Handshake handshake(phone_, {});

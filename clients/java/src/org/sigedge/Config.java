@@ -14,6 +14,7 @@ public final class Config {
   public String certificatePem;
   public String authorityPem;
   public String instance;
+  public int tlsPort;
 
   /** An EC key that can sign with NONEwithECDSA. It is never exported. */
   public PrivateKey privateKey;

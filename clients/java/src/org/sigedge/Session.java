@@ -36,8 +36,11 @@ final class Session {
       throw new IllegalArgumentException(
           "tokenProvider and a certificate or key are set, expected only one");
     }
+    if (config.tlsPort < 0 || config.tlsPort > 65535) {
+      throw new IllegalArgumentException("tlsPort is " + config.tlsPort + ", expected 0 to 65535");
+    }
     return encodeTexts(config.proxies, config.serviceName, config.certificatePem,
-        config.authorityPem, config.instance, config.user,
+        config.authorityPem, config.instance, config.user, Integer.toString(config.tlsPort),
         config.tokenProvider != null ? "token" : "");
   }
 
