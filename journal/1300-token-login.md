@@ -13,7 +13,8 @@ Operators have an OAuth issuer, and no authority for 12 million phones. A certif
 | A second ALPN protocol (chosen) | It is in the TLS transcript. A proxy without `[token]`, or of 0.4.0, ends the handshake with an alert before any token is sent. A certificate's handshake has the same bytes as before. |
 
 The signature is checked in the step that processes the client's Finished, on the low-priority threads, so admission already accounts for it.
-A token selects exactly one key, so it costs at most one verification however many keys the JWKS has.
+A token is checked against at most three keys, however many the JWKS has. The first version required exactly one, and a review found that a key listed
+twice, as in a merged file, then denied all of its tokens.
 
 ## The library
 
@@ -33,5 +34,6 @@ the fuzz target `token` covers both.
 - **The record's certificate tag is the constant 2.** Real tags are odd. The tag of an empty serial number would match a CRL of a million entries with a chance of
   1 in 2,000, and then end every token's flow. Tag 0 matches every revoked certificate of its identity.
 - **`flow restore` does not restore earlier tokens.** A stolen certificate is revoked by its serial number, and a token has none. Revoking and restoring the identity
-  ends all tokens whose `iat` is earlier.
+  ends all tokens whose `iat` is earlier, absent or over 5 s ahead. One from a clock that runs ahead still passes once its `iat` is past. Subtracting the largest
+  skew would close that, and lock out the rightful user for a minute after each restoration.
 - **Identities have a narrower syntax than a certificate's.** An authority decides a name, but an issuer often lets users choose theirs, and a core takes `%62ob` and `bob:x` for `bob`.

@@ -23,6 +23,8 @@ using Json = nlohmann::json;
 constexpr auto kTokenAlgorithms = std::to_array<std::string_view>(
     {"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512"});
 constexpr std::size_t kMinRsaBitCount = 2048;
+// During a rotation, a `kid` can be absent or listed twice. Each candidate costs a verification.
+constexpr std::size_t kMaxCandidateKeyCount = 3;
 
 // Returns an empty string if the member is absent or has another type.
 std::string get_text_member(const Json& object, const char* name) {
@@ -141,20 +143,24 @@ Result<std::string> TokenKeys::verify_signature(std::string_view token) const {
   }
 
   const std::string_view key_id = get_header_parameter(header, CJOSE_HDR_KID);
-  const auto is_candidate = [&](const Key& key) { return key.is_candidate(algorithm, key_id); };
-  if (const auto key_count = std::ranges::count_if(keys_, is_candidate); key_count != 1) {
-    return make_error("the JWKS has {} keys for alg {} and kid {}, expected 1", key_count,
-                      algorithm, quote_text(key_id));
-  }
-  std::uint8_t* payload = nullptr;
-  std::size_t payload_size = 0;
-  const Key& key = *std::ranges::find_if(keys_, is_candidate);
-  if (!cjose_jws_verify(jws.get(), key.native_key.get(), nullptr) ||
-      !cjose_jws_get_plaintext(jws.get(), &payload, &payload_size, nullptr)) {
+  std::size_t candidate_count = 0;
+  for (const Key& key : keys_) {
+    if (!key.is_candidate(algorithm, key_id)) continue;
+    if (++candidate_count > kMaxCandidateKeyCount) break;
+    const OpensslPointer<cjose_jws_t, cjose_jws_release> copy(import_token(std::string(token)));
+    std::uint8_t* payload = nullptr;
+    std::size_t payload_size = 0;
+    if (cjose_jws_verify(copy.get(), key.native_key.get(), nullptr) &&
+        cjose_jws_get_plaintext(copy.get(), &payload, &payload_size, nullptr)) {
+      return std::string(to_string_view({payload, payload_size}));
+    }
     ERR_clear_error();
-    return Error{"token has a wrong signature"};
   }
-  return std::string(to_string_view({payload, payload_size}));
+  if (candidate_count == 0 || candidate_count > kMaxCandidateKeyCount) {
+    return make_error("the JWKS has {} keys for alg {} and kid {}, expected 1 to {}", candidate_count == 0 ? "no" : "too many",
+                      algorithm, quote_text(key_id), kMaxCandidateKeyCount);
+  }
+  return Error{"token has a wrong signature"};
 }
 
 }  // namespace sigedge::proxy

@@ -16,7 +16,7 @@ class TokenKeys {
   static Result<std::shared_ptr<const TokenKeys>> load(const std::string& path);
   ~TokenKeys();
 
-  // Returns the payload of `token`, a JWS in compact form. It checks at most one signature, and its
+  // Returns the payload of `token`, a JWS in compact form. It checks at most three keys, and its
   // errors quote nothing of the token but `alg` and `kid`.
   [[nodiscard]] Result<std::string> verify_signature(std::string_view token) const;
 

@@ -16,6 +16,8 @@ using Json = nlohmann::json;
 
 // The issuer's clock may be ahead by this much.
 constexpr Duration kMaxIssuerClockSkew = 60s;
+// A later `iat` cannot show that its token follows a restoration.
+constexpr Duration kMaxIssueTimeSkew = 5s;
 
 // Returns null if the claim is absent.
 const Json& get_claim(const Json& claims, const std::string& name) {
@@ -105,6 +107,9 @@ Result<VerifiedToken, TokenError> TokenVerifier::verify_token(std::string_view t
     return reject_claim("nbf", "a time in the past");
   }
 
+  // Its holder must also prove a key, which a handshake cannot check (RFC 8705, RFC 9449).
+  if (claims.contains("cnf")) return reject_claim("cnf", "a bearer token");
+
   const std::string name = options_.identity_claim.empty() ? "sub" : options_.identity_claim;
   const Json& identity = get_claim(claims, name);
   const Result<> checked = identity.is_string()
@@ -117,9 +122,8 @@ Result<VerifiedToken, TokenError> TokenVerifier::verify_token(std::string_view t
     return TokenError{FlowDenial::kInvalidIdentity, fmt::format("{} is not true", flag)};
   }
 
-  const std::optional<ClusterTime> issued_at = convert_time_claim(get_claim(claims, "iat"));
-  return VerifiedToken{identity.get<std::string>(),
-                       issued_at ? std::optional(*issued_at + 1s) : std::nullopt};
+  const ClusterTime issued_at = convert_time_claim(get_claim(claims, "iat")).value_or(ClusterTime::max());
+  return VerifiedToken{identity.get<std::string>(), issued_at <= now + kMaxIssueTimeSkew ? issued_at + 1s : ClusterTime()};
 }
 
 }  // namespace sigedge::proxy

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <mutex>
-#include <optional>
 
 #include "protocol/handshake_messages.h"
 #include "proxy/token_keys.h"
@@ -19,7 +18,7 @@ struct TokenOptions {
 
 struct VerifiedToken {
   std::string identity;
-  std::optional<ClusterTime> issued_at;  // The end of the second that `iat` names.
+  ClusterTime issued_at;  // The end of the second that `iat` names. Zero if it is absent or implausible.
 };
 
 struct TokenError {

@@ -126,7 +126,7 @@ def test_invalid_tokens_are_denied_and_not_logged(cluster, issuer):
             {"iss": "https://other.test"}, {"iss": None},
             {"aud": "other"}, {"aud": ["other"]}, {"aud": {"x": AUDIENCE}}, {"aud": None},
             {"exp": None}, {"exp": str(now + 600)},
-            {"nbf": now + 120}, {"nbf": "0"},
+            {"nbf": now + 120}, {"nbf": "0"}, {"cnf": {"jkt": "AAAA"}},
         ]),
         *((EXPIRED_TOKEN, issuer.make_token(ALICE, exp=exp)) for exp in (now - 2, -1e300)),
         *((INVALID_IDENTITY, issuer.make_token(subject)) for subject in [
@@ -223,6 +223,8 @@ def test_revocation_ends_the_flow_and_outlasts_the_tokens_before_it(cluster, cor
     cluster.run_admin_command("flow", "restore", identity)
     wait_until(lambda: log_in(cluster, issuer.make_token(identity)) == GRANT, "a new token works")
     assert log_in(cluster, stolen_token) == REVOKED
+    for issue_time in (None, int(time.time()) + 40):
+        assert log_in(cluster, issuer.make_token(identity, iat=issue_time)) == REVOKED
 
 
 def test_flow_outlives_its_token_and_is_renewed_only_for_its_identity(start_cluster, tmp_path):
@@ -261,7 +263,8 @@ def test_sighup_reloads_only_a_valid_jwks(start_cluster, tmp_path):
 
     key = ec.generate_private_key(ec.SECP256R1())
     other_keys = [{"kty": "OKP", "crv": "Ed25519"}, make_jwk(issuer.keys["ES256"], use="enc")]
-    jwks = json.dumps({"keys": [*other_keys, make_jwk(key)]}, indent=2)
+    other_keys.append(make_jwk(ec.generate_private_key(ec.SECP256R1())))
+    jwks = json.dumps({"keys": [*other_keys, *[make_jwk(key, kid="ES256")] * 2]}, indent=2)
     issuer.jwks_path.write_text("\ufeff" + jwks, newline="\r\n")
     reload_proxy(proxy)
     wait_until(lambda: log_in(cluster, issuer.make_token(ALICE, key=key)) == GRANT, "the key works")
