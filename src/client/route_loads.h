@@ -25,9 +25,12 @@ class RouteLoads {
   // A timeout confirms an old level, because the proxy's kernel drops what exceeds it.
   [[nodiscard]] AdmissionLevel get_level(MonotonicTime now, ProxyId proxy_id,
                                          bool has_timed_out) const {
-    const OverloadFrame* frame =
-        has_timed_out || now < levels_expire_at_ ? find_frame(now, proxy_id) : nullptr;
-    return frame != nullptr ? frame->level : AdmissionLevel{};
+    const OverloadFrame* frame = find_frame(now, proxy_id);
+    if (frame == nullptr) return {};
+    if (now < levels_expire_at_) return frame->level;
+    AdmissionLevel level = has_timed_out ? frame->level : AdmissionLevel{};
+    level.queue_delay = std::min(frame->level.queue_delay, kMaxStandingDelay);
+    return level;
   }
   [[nodiscard]] bool is_busy(MonotonicTime now, ProxyId proxy_id) const {
     const OverloadFrame* frame = find_frame(now, proxy_id);
@@ -36,6 +39,8 @@ class RouteLoads {
 
  private:
   static constexpr Duration kEntryLifetime = 10s;
+  // A longer queue is that of a burst, which has passed by the time that its level expires.
+  static constexpr Duration kMaxStandingDelay = 250ms;
 
   struct Entry {
     ProxyId proxy_id{};

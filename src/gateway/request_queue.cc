@@ -22,7 +22,6 @@ constexpr double kPushCost = 0.2;
 // At the onset of an overload, the trunks still hold requests that an earlier level has admitted.
 // Beyond twice the level's delay and this, phones are evading it with a false priority.
 constexpr Duration kMaxPhoneRequestOvershoot = 2s;
-constexpr Duration kUtilizationTimeConstant = 3s;
 // Of the highest fraction, which is 1.3 times the mean. The core thus sends a tenth more than the
 // worker admits, and the refusals of that keep telling it the level.
 constexpr double kCoreFractionMargin = 0.85;
@@ -123,9 +122,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
                                    kPushCost * static_cast<double>(pushed_count_));
   }
   was_busy_ = !is_empty();
-  recent_served_count_ =
-      recent_served_count_ * std::exp(-1.0 * elapsed / kUtilizationTimeConstant) +
-      static_cast<double>(served_count_);
+  meter_.count_served(elapsed, served_count_);
   submitted_count_ = pushed_count_ = served_count_ = 0;
   update_controller(now, has_unread_input);
 }
@@ -205,7 +202,7 @@ void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
        .new_calls = meter_.predict_delay(new_call_count_),
        .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size()),
        .link = link_delay_},
-      1.0 * meter_.predict_delay(std::lround(recent_served_count_)) / kUtilizationTimeConstant);
+      meter_.get_utilization());
 }
 
 }  // namespace sigedge::gateway

@@ -94,7 +94,6 @@ class RequestQueue {
   absl::flat_hash_map<std::uint64_t, CoreRequest*> core_requests_by_key_;
 
   Duration link_delay_{};
-  double recent_served_count_ = 0;            // It decays with kUtilizationTimeConstant.
   MonotonicTime finished_at_;                 // Of the previous batch.
   bool was_busy_ = false;                     // The previous batch left requests.
   MonotonicTime unread_since_ = kNoDeadline;  // Since when every batch has left input.

@@ -37,6 +37,7 @@ constexpr Duration kOverloadHoldTime = 1s;
 constexpr int kCallAllowanceDivisor = 4;
 // A longer gap between two updates is a pause, whose backlog is a new burst.
 constexpr Duration kMaxUpdateInterval = 100ms;
+constexpr Duration kUtilizationTimeConstant = 3s;
 // Shorter delays also occur well below a worker's capacity.
 constexpr Duration kMinReportedDelay = 10ms;
 constexpr Duration kMinOverloadDelay = 100ms;
@@ -57,6 +58,16 @@ void ServiceTimeMeter::add_sample(Duration elapsed, double request_count) {
 Duration ServiceTimeMeter::predict_delay(std::size_t request_count) const {
   return std::chrono::floor<Duration>(elapsed_ *
                                       (static_cast<double>(request_count) / request_count_));
+}
+
+void ServiceTimeMeter::count_served(Duration elapsed, std::size_t request_count) {
+  recent_served_count_ =
+      recent_served_count_ * std::exp(-1.0 * elapsed / kUtilizationTimeConstant) +
+      static_cast<double>(request_count);
+}
+
+double ServiceTimeMeter::get_utilization() const {
+  return 1.0 * predict_delay(std::lround(recent_served_count_)) / kUtilizationTimeConstant;
 }
 
 Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now, Duration elapsed,

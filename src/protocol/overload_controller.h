@@ -22,11 +22,16 @@ class ServiceTimeMeter {
 
   void add_sample(Duration elapsed, double request_count);
   [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
+  // Call it for every batch.
+  void count_served(Duration elapsed, std::size_t request_count);
+  // Returns the part of the capacity that the last seconds' requests have needed.
+  [[nodiscard]] double get_utilization() const;
 
  private:
   // The initial values only prevent a division by 0.
   Duration elapsed_ = 100us;
   double request_count_ = 10;
+  double recent_served_count_ = 0;  // It decays exponentially.
 };
 
 // Derives a worker's AdmissionLevel from its delays. Each class has a target delay, and its

@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t kEntryOverhead = 128;
 // Reading and queueing a fragment takes this part of the time of serving it.
 constexpr double kPushCost = 0.5;
+// Of a trunk message.
+constexpr std::size_t kTypicalSize = 1024;
+constexpr Duration kMaxInputDelay = 40ms;
 
 }  // namespace
 
@@ -38,13 +41,17 @@ bool FragmentQueue::push_entry(MonotonicTime now, IdentityHash identity, WorkCla
   return true;
 }
 
-void FragmentQueue::start_batch(MonotonicTime now, std::size_t max_served_count) {
+void FragmentQueue::start_batch(MonotonicTime now, std::size_t max_served_count,
+                                const UnreadInput& input) {
   const Duration elapsed = now - std::exchange(batch_started_at_, now);
   if (is_busy_ && elapsed <= ServiceTimeMeter::kMaxBatchDuration) {
     meter_.add_sample(elapsed, (1 - kPushCost) * static_cast<double>(served_count_) +
                                    kPushCost * static_cast<double>(pushed_count_));
   }
-  max_served_count_ = max_served_count;
+  meter_.count_served(elapsed, served_count_);
+  input_delay_ = input.socket_delay + meter_.predict_delay(input.trunk_byte_count / kTypicalSize);
+  // Reading comes first, because acknowledgements and established calls are among the input.
+  max_served_count_ = input_delay_ > kMaxInputDelay ? (max_served_count + 3) / 4 : max_served_count;
   served_count_ = pushed_count_ = 0;
 }
 
@@ -59,12 +66,13 @@ std::optional<FragmentQueue::Entry> FragmentQueue::take_entry(MonotonicTime now)
   return pop_entry(ordinary_.empty() ? excess_ : ordinary_);
 }
 
-void FragmentQueue::update_level(MonotonicTime now, Duration input_delay) {
+void FragmentQueue::update_level(MonotonicTime now) {
   controller_.update_level(now,
-                           {.input = input_delay,
+                           {.input = input_delay_,
                             .ordinary = meter_.predict_delay(ordinary_.size()),
                             .new_calls = meter_.predict_delay(new_call_count_),
-                            .excess = meter_.predict_delay(ordinary_.size() + excess_.size())});
+                            .excess = meter_.predict_delay(ordinary_.size() + excess_.size())},
+                           meter_.get_utilization());
   level_ = controller_.get_level();
   if (level_.queue_delay > 0s && !ordinary_.empty()) {
     level_.queue_delay = std::max(level_.queue_delay, now - ordinary_.front().pushed_at);

@@ -11,6 +11,12 @@
 
 namespace sigedge::proxy {
 
+// What a worker has yet to read.
+struct UnreadInput {
+  Duration socket_delay{};  // The time that reading the socket for messages would take.
+  std::size_t trunk_byte_count = 0;
+};
+
 // The fragments of new requests for which a worker's batch has had no time, from phones and from
 // gateways alike. Nothing else waits here, so acknowledgements and established calls go first. Its
 // predicted delay drives the worker's OverloadController (journal/1220-overload-of-a-proxy.md). It
@@ -43,11 +49,10 @@ class FragmentQueue {
 
   // Starts a batch that may serve `max_served_count` fragments. Until the first call, there is no
   // limit.
-  void start_batch(MonotonicTime now, std::size_t max_served_count);
+  void start_batch(MonotonicTime now, std::size_t max_served_count, const UnreadInput& input);
   // Returns the next entry that the batch has time for.
   std::optional<Entry> take_entry(MonotonicTime now);
-  // `input_delay` is that of the worker's socket.
-  void update_level(MonotonicTime now, Duration input_delay);
+  void update_level(MonotonicTime now);
   void discard_entries();
 
   [[nodiscard]] bool is_empty() const { return ordinary_.empty() && excess_.empty(); }
@@ -72,6 +77,7 @@ class FragmentQueue {
   FairPool bytes_{{.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
 
   MonotonicTime batch_started_at_;
+  Duration input_delay_{};
   std::size_t max_served_count_ = SIZE_MAX;
   // These three describe the current batch.
   std::size_t served_count_ = 0;

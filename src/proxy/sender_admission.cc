@@ -1,100 +1,98 @@
 #include "proxy/sender_admission.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace sigedge::proxy {
 namespace {
 
-using Seconds = std::chrono::duration<double>;
+constexpr std::array kRefusableClasses = {WorkClass::kNewRequest, WorkClass::kNewCall,
+                                          WorkClass::kExcess};
 
-constexpr Seconds kRecentTimeConstant = 25ms;
-// A phone applies a level for up to timing::kPhoneAdmissionLifetime, so the controller's swings
-// must not reach it. Gateways absorb those. The start and the end of an overload must reach it.
-constexpr Seconds kLastingTimeConstant = 1s;
-constexpr Seconds kOnsetTimeConstant = 400ms;
-constexpr Seconds kIdleTimeConstant = 100ms;  // The mean then doubles in 170 ms.
-// A swing stays within these factors of the lasting mean. A gateway can choose among proxies, so
-// higher peaks would take the phones' part of the goodput.
-constexpr double kMaxDipFactor = 3;
-constexpr double kMaxPeakFactor = 1.4;
-constexpr double kMaxPeakOffset = 0.02;
-// The worker admits this much more than it announces, for the phones that have an older level.
-constexpr double kWorkerFractionFactor = 1.1;
-// An exponential mean never reaches 1.
-constexpr double kMinFullFraction = 0.99;
+// The base fraction is steady at this fraction of the controller, or a delay of 135 ms. That queue
+// keeps the worker busy while phones follow a change.
+constexpr double kNeutralFraction = 1.0 / 3;
+// The base's relative change per second, for each factor of 2 from there.
+constexpr double kIntegralGain = 0.06;
+constexpr double kMinFactor = 1.0 / 256;
+// Without a queue, that change grows by this much per second: tenfold takes 1 s.
+constexpr double kIdleAcceleration = 5;
+constexpr double kMinBaseFraction = 0.01;
+// Phones follow a change only after a round trip or more, so the response to the queue is weak.
+constexpr double kProportionalExponent = 0.35;
+// The worker admits more than it announces, for the phones that have an older level.
+constexpr double kWorkerFactor = 1.15;
 
-// Each served fragment pays for this many refusals, and credit lasts for this many ticks.
-constexpr double kRefusalsPerServed = 0.1;
-constexpr double kCreditTickCount = 20;
+constexpr double kRefusalsPerServed = 0.08;
+constexpr double kUnusedRefusalRetention = 0.8;  // For each tick.
 // A shorter backlog of the socket is a burst, whose requests the queue takes.
 constexpr Duration kMaxSocketDelay = 100ms;
+// For each tick.
+constexpr double kMinStep = 0.25;
+constexpr double kBacklogStep = 0.7;
+constexpr double kMaxStep = 1.25;
 
-// One tick's step towards a limit.
-double adjust_fraction(double fraction, bool is_too_high) {
-  constexpr double kDecreaseFactor = 0.75;
-  constexpr double kIncreaseFactor = 1.25;
-  constexpr double kMinFraction = 1.0 / 64;
-  return std::clamp(fraction * (is_too_high ? kDecreaseFactor : kIncreaseFactor), kMinFraction,
-                    1.0);
-}
-
-void update_mean(double& mean, double value, Duration elapsed, Seconds time_constant) {
-  mean += (value - mean) * (elapsed / (elapsed + time_constant));
+double get_fraction(const AdmissionLevel& level, WorkClass work_class) {
+  return 1.0 * level.get_fraction(work_class) / AdmissionLevel::kAll;
 }
 
 std::uint16_t to_fraction(double value) {
-  return static_cast<std::uint16_t>((value < kMinFullFraction ? value : 1) * AdmissionLevel::kAll);
+  return static_cast<std::uint16_t>(std::min(value, 1.0) * AdmissionLevel::kAll);
 }
 
 }  // namespace
 
 void SenderAdmission::update_levels(MonotonicTime now, const AdmissionLevel& level) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(updated_at_, now), 100ms);
-  gateway_level_.queue_delay = phone_level_.queue_delay = level.queue_delay;
-  // The mean integrates the controller's output, so the queue's delay is the same at any load.
-  const double max_fraction =
-      kMaxPeakFactor * means_[static_cast<std::size_t>(WorkClass::kNewRequest)].lasting +
-      kMaxPeakOffset;
-  for (std::size_t index = 0; index < means_.size(); ++index) {
-    auto& [recent, lasting] = means_[index];
-    const double fraction =
-        std::min(max_fraction * level.fractions[index] / AdmissionLevel::kAll, 1.0);
-    gateway_level_.fractions[index] = to_fraction(fraction);
-    update_mean(recent, fraction, elapsed, kRecentTimeConstant);
-    Seconds time_constant = kLastingTimeConstant;
-    if (level.queue_delay == 0s && fraction > lasting) time_constant = kIdleTimeConstant;
-    if (fraction * kMaxDipFactor < lasting) time_constant = kOnsetTimeConstant;
-    update_mean(lasting, fraction, elapsed, time_constant);
+  idle_time_ = level.queue_delay == 0s ? std::min<Duration>(idle_time_ + elapsed, 1s) : 0s;
+  if (level == AdmissionLevel{} && base_fraction_ == 1) {
+    sender_level_ = level;
+    return;
+  }
+  const double request_factor = get_fraction(level, WorkClass::kNewRequest) / kNeutralFraction;
+  const double growth_rate = kIntegralGain * std::log2(std::max(request_factor, kMinFactor)) +
+                             kIdleAcceleration * std::chrono::duration<double>(idle_time_).count();
+  base_fraction_ *= std::exp(growth_rate * std::chrono::duration<double>(elapsed).count());
+  base_fraction_ = std::clamp(base_fraction_, kMinBaseFraction, 1.0);
+
+  sender_level_.queue_delay = level.queue_delay;
+  for (const WorkClass work_class : kRefusableClasses) {
+    const double factor = get_fraction(level, work_class) / kNeutralFraction;
+    sender_level_.set_fraction(
+        work_class, to_fraction(base_fraction_ * std::pow(factor, kProportionalExponent)));
   }
 }
 
 void SenderAdmission::update_filter(Duration socket_delay) {
-  for (std::size_t index = 0; index < means_.size(); ++index) {
-    const auto [recent, lasting] = means_[index];
-    phone_level_.fractions[index] = to_fraction(lasting);
-    worker_level_.fractions[index] =
-        to_fraction(std::min(kWorkerFractionFactor * lasting, kMaxDipFactor * recent));
+  for (const WorkClass work_class : kRefusableClasses) {
+    worker_level_.set_fraction(
+        work_class, to_fraction(kWorkerFactor * get_fraction(sender_level_, work_class)));
   }
-
   const Counts counts = std::exchange(counts_, {});
   if (counts.received != 0) is_flooded_ = 2 * counts.authentic < counts.received;
-  const double income = kRefusalsPerServed * static_cast<double>(counts.served);
-  const double balance = income - static_cast<double>(counts.refused);
-  refusal_credit_ += balance - refusal_credit_ / kCreditTickCount;
-  refusal_credit_ = std::max(refusal_credit_, 0.0);
-  const bool has_backlog = get_input_delay(socket_delay) > kMaxSocketDelay;
-  if (has_backlog) refusable_fraction_ /= 2;
-  refusable_fraction_ =
-      adjust_fraction(refusable_fraction_, has_backlog || refusal_credit_ + balance < 0);
-  readable_fraction_ = adjust_fraction(readable_fraction_, has_backlog);
 
-  const double admitted =
-      1.0 * worker_level_.get_fraction(WorkClass::kNewRequest) / AdmissionLevel::kAll;
+  const auto refusal_count = static_cast<double>(std::exchange(refusal_count_, 0));
+  const auto max_refusal_count = static_cast<double>(max_refusal_count_);
+  max_refusal_count_ =
+      kMinRefusalCount +
+      static_cast<std::size_t>(kRefusalsPerServed * static_cast<double>(counts.served) +
+                               kUnusedRefusalRetention *
+                                   std::max(max_refusal_count - refusal_count, 0.0));
+  const bool has_backlog = get_input_delay(socket_delay) > kMaxSocketDelay;
+  const auto apply_step = [](double& fraction, double step) {
+    fraction = std::clamp(fraction * std::clamp(step, kMinStep, kMaxStep), kMinFactor, 1.0);
+  };
+  apply_step(readable_fraction_, has_backlog ? kBacklogStep : kMaxStep);
+  apply_step(refusable_fraction_,
+             has_backlog ? kBacklogStep * kBacklogStep : max_refusal_count / (refusal_count + 1));
+
+  const double admitted_fraction = get_fraction(worker_level_, WorkClass::kNewRequest);
   const auto compute_bucket = [&](double fraction) {
     return compute_request_bucket(to_fraction(std::min(fraction, readable_fraction_)));
   };
-  filter_ = {compute_bucket(admitted), compute_bucket(admitted + refusable_fraction_)};
+  filter_ = {compute_bucket(admitted_fraction),
+             compute_bucket(admitted_fraction + refusable_fraction_)};
 }
 
 }  // namespace sigedge::proxy

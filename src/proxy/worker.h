@@ -60,9 +60,8 @@ class Worker {
   [[nodiscard]] bool admits_new_routes() const { return overload_.admits_new_routes(); }
   // Optional. Call it after each batch of inputs and each tick, and again while
   // has_queued_requests(). Until the next call, at most `max_served_count` fragments of new
-  // requests are relayed, and the others wait. `socket_delay` is the time that reading the socket
-  // for messages would take.
-  void finish_batch(MonotonicTime now, std::size_t max_served_count, Duration socket_delay = {});
+  // requests are relayed, and the others wait.
+  void finish_batch(MonotonicTime now, std::size_t max_served_count, UnreadInput input = {});
   [[nodiscard]] bool has_queued_requests() const { return !requests_.is_empty(); }
   // What the socket for messages should pass. It changes only in a tick.
   [[nodiscard]] const RequestFilter& get_request_filter() const {

@@ -138,9 +138,10 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     latest_datagram_at_ = now_;
   } else if (is_link_congested() && flow.has_path && flow.path.transport == Transport::kUdp) {
     // The phone takes congestion for blocked UDP, and on TCP it would send twice the packets.
-    // The reply has only the OverloadFrame.
-    if (acceptance == Acceptance::kCurrent)
-      send_frames(flow, source, flow.window.get_highest(), {});
+    if (acceptance == Acceptance::kCurrent) {
+      send_frames(flow, source, flow.window.get_highest(),
+                  {overload_frame_.value_or(OverloadFrame{})});
+    }
     output_.reject_stream(source.address);
     return count_drop(DropReason::kOverload);
   } else {

@@ -4,18 +4,17 @@
 
 namespace sigedge::proxy {
 
-void Worker::finish_batch(MonotonicTime now, std::size_t max_served_count, Duration socket_delay) {
+void Worker::finish_batch(MonotonicTime now, std::size_t max_served_count, UnreadInput input) {
   advance_time(now);
-  socket_delay_ = socket_delay;
-  const Duration input_delay = sender_admission_.get_input_delay(socket_delay);
-  // Reading comes first, because acknowledgements and established calls wait in the socket.
-  requests_.start_batch(now, input_delay > 0s ? (max_served_count + 3) / 4 : max_served_count);
+  socket_delay_ = input.socket_delay;
+  input.socket_delay = sender_admission_.get_input_delay(socket_delay_);
+  requests_.start_batch(now, max_served_count, input);
   while (const std::optional<FragmentQueue::Entry> entry = requests_.take_entry(now)) {
     serve_request(*entry);
   }
-  requests_.update_level(now, input_delay);
+  requests_.update_level(now);
   sender_admission_.update_levels(now, requests_.get_level());
-  const AdmissionLevel& level = sender_admission_.get_gateway_level();
+  const AdmissionLevel& level = sender_admission_.get_sender_level();
   if (level_publisher_.try_publish(now, level)) trunks_.broadcast_message(level);
   update_overload_frame();
 }
@@ -50,9 +49,8 @@ FrameList Worker::submit_uplink_fragment(const Flow& flow, const PhonePath& sour
     }
   }
   FragmentOutcome outcome{flow.id, DropReason::kOverload};
-  if (fragment.index + 1 == fragment.count) {
+  if (fragment.index + 1 == fragment.count && sender_admission_.try_send_refusal()) {
     outcome.refusal = {fragment.message_id.number};
-    ++sender_admission_.get_counts().refused;
   }
   complete_fragment(outcome);
   return {};
@@ -103,17 +101,17 @@ bool Worker::is_busy() const {
 }
 
 void Worker::update_overload_frame() {
-  const OverloadFrame frame{sender_admission_.get_phone_level(), is_busy()};
+  const OverloadFrame frame{sender_admission_.get_sender_level(), is_busy()};
   const bool is_saturated = frame.is_busy || !frame.level.admits_all() ||
                             overload_.get_level() >= ShedLevel::kKeepalives || is_link_congested();
   overload_frame_ = is_saturated ? std::optional(frame) : std::nullopt;
 }
 
-// Only a validated address or a connection may get more than the minimum (I7).
+// Only a validated address may get more than the minimum (I7).
 ByteView Worker::append_overload_frame(const Flow& flow, const PhonePath& path,
                                        PlaintextBuffer& buffer, std::size_t size) const {
   ByteWriter remainder(MutableByteView(buffer).subspan(size));
-  if (overload_frame_ && (flow.is_validated_path(path) || path.transport == Transport::kTcp) &&
+  if (overload_frame_ && flow.is_validated_path(path) &&
       size + OverloadFrame::kEncodedSize <= buffer.size()) {
     write_frame(remainder, *overload_frame_);
   }

@@ -191,7 +191,7 @@ void WorkerRuntime::finish_batch() {
   constexpr std::size_t kMaxServedPerBatch = 64;
   if (lifecycle_.get_worker() == nullptr) return;
   get_worker().finish_batch(net::read_monotonic_time(), kMaxServedPerBatch,
-                            socket_.read_message_delay());
+                            {socket_.read_message_delay(), trunks_.get_unread_byte_count()});
   if (!get_worker().has_queued_requests()) return;
   loop_.report_backlog();
   queue_timer_.start_after(0s);

@@ -40,11 +40,12 @@ class WorkerTrunks {
   // Closes the trunk's connection, so on_close follows for its other trunks, at every worker.
   void close_trunk(TrunkId trunk_id);
   [[nodiscard]] TrunkLoad get_load(TrunkId trunk_id) const;
+  // Thread-safe.
+  [[nodiscard]] std::size_t get_unread_byte_count() const { return unread_byte_count_; }
 
   // The rest is for the hub's thread.
   static void append_input(Bytes& input, TrunkId trunk_id, ByteView message);
   void post_event(Event event);
-  [[nodiscard]] std::size_t get_unread_byte_count() const { return unread_byte_count_; }
 
  private:
   struct Trunk {

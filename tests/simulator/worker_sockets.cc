@@ -66,7 +66,7 @@ void WorkerSockets::serve_requests() {
   const bool has_time = capacity_.get_wait_time(world_.scheduler.get_time()) == 0s;
   const Socket& socket = sockets_.at(TrafficClass::kOrdinary);
   worker_->finish_batch(host_.read_clock(), has_time ? 1 : 0,
-                        socket.limit.predict_delay(socket.packets.size()));
+                        {socket.limit.predict_delay(socket.packets.size())});
 }
 
 void WorkerSockets::read_queues() {
