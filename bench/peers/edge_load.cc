@@ -401,7 +401,8 @@ void run_phase(const Phase& phase, std::list<LoadWorker>& workers, Counters& cou
   for (LoadWorker& worker : workers) worker.start_phase(phase);
   std::this_thread::sleep_for(phase.duration_s * 1s);
   for (LoadWorker& worker : workers) worker.stop_phase();
-  wait_for_completion(counters, 1s);
+  // The handshakes of a storm wait for each other.
+  wait_for_completion(counters, phase.handshakes_per_s > 0 ? 10s : 1s);
 
   std::vector<Duration> delays;
   for (LoadWorker& worker : workers) worker.move_message_delays(delays);

@@ -4,8 +4,9 @@ import json
 import re
 import socket
 import subprocess
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing
+from operator import sub
 from pathlib import Path
 from string import Template
 from typing import NamedTuple
@@ -16,7 +17,8 @@ from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
 from harness.waiting import wait_until
 from workloads import (
     GENERATOR_THREAD_COUNT, HANDSHAKE_DURATION_S, KEEPALIVE_INTERVAL_S,
-    MESSAGES_PER_PHONE_PER_S, SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, Settings, format_cost,
+    MESSAGES_PER_PHONE_PER_S, SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, STORM_DURATION_S,
+    STORM_HANDSHAKES_PER_S, Settings, format_cost,
 )
 
 COMMANDS = {
@@ -37,6 +39,13 @@ def list_process_tree(pid: int) -> list[Path]:
 def read_cpu_s(pid: int) -> float:
     paths = [path for entry in list_process_tree(pid) for path in entry.glob("task/*/schedstat")]
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
+def read_tick_counts(pids: Iterable[int]) -> tuple[int, int]:
+    """Return the clock ticks that the process trees have spent in user mode and in the kernel."""
+    rows = [(entry / "stat").read_text().rpartition(")")[2].split()
+            for pid in pids for entry in list_process_tree(pid)]
+    return sum(int(row[11]) for row in rows), sum(int(row[12]) for row in rows)
 
 
 def read_proportional_set_bytes(pid: int) -> int:
@@ -78,6 +87,7 @@ class PhaseResult(NamedTuple):
     operation_count: int
     p99_ms: float  # Of the messages' delay.
     resumed_count: int
+    kernel_fraction: float
 
     @property
     def cpu_s(self) -> float:
@@ -85,7 +95,8 @@ class PhaseResult(NamedTuple):
 
     def format_shares(self) -> str:
         shares = (f"{role} {cpu_s / self.cpu_s:.0%}" for role, cpu_s in self.cpu_s_by_role.items())
-        return f"; {' '.join(shares)}" if len(self.cpu_s_by_role) > 1 else ""
+        text = f"; kernel {self.kernel_fraction:.0%}"
+        return f"{text}; {' '.join(shares)}" if len(self.cpu_s_by_role) > 1 else text
 
 
 def run_phase(
@@ -94,6 +105,7 @@ def run_phase(
     offers_tickets: bool = False,
 ) -> PhaseResult:
     assert load.stdout
+    initial_tick_counts = read_tick_counts(pids.values())
     initial_cpu_s = {role: read_cpu_s(pid) for role, pid in pids.items()}
     print(duration_s, keepalives_per_s, messages_per_s, handshakes_per_s, int(offers_tickets),
           file=load.stdin)
@@ -103,7 +115,9 @@ def run_phase(
     if completed_count != started_count:
         raise RuntimeError(f"{completed_count} operations completed, expected {started_count}")
     cpu_s = {role: read_cpu_s(pid) - initial_cpu_s[role] for role, pid in pids.items()}
-    return PhaseResult(cpu_s, int(completed_count), float(p99_ms), int(resumed_count))
+    user_count, kernel_count = map(sub, read_tick_counts(pids.values()), initial_tick_counts)
+    return PhaseResult(cpu_s, int(completed_count), float(p99_ms), int(resumed_count),
+                       kernel_count / max(user_count + kernel_count, 1))
 
 
 def measure_phases(
@@ -117,10 +131,17 @@ def measure_phases(
         result = run_phase(load, pids, settings.duration_s, *rates)
         yield (format_cost(phone_count, result.cpu_s / settings.duration_s, result.p99_ms)
                + result.format_shares())
-    for offers_tickets in (False, True) if uses_tls and settings.measures_handshakes else ():
-        result = run_phase(load, pids, HANDSHAKE_DURATION_S, offers_tickets=offers_tickets,
-                           handshakes_per_s=settings.reconnections_per_s)
-        yield (f"handshake and REGISTER, {result.resumed_count / result.operation_count:.0%} "
+    if not (uses_tls and settings.measures_handshakes):
+        return
+    for duration_s, rate_per_s, offers_tickets in [
+        (HANDSHAKE_DURATION_S, settings.reconnections_per_s, False),
+        (HANDSHAKE_DURATION_S, settings.reconnections_per_s, True),
+        (STORM_DURATION_S, STORM_HANDSHAKES_PER_S, True),
+    ]:
+        result = run_phase(load, pids, duration_s, handshakes_per_s=rate_per_s,
+                           offers_tickets=offers_tickets)
+        yield (f"{rate_per_s:g} reconnections/s, "
+               f"{result.resumed_count / result.operation_count:.0%} "
                f"resumed: {result.cpu_s / result.operation_count * 1000:.2f} ms"
                + result.format_shares())
 
@@ -147,11 +168,12 @@ def measure_load(
 
 def measure_listener(settings: Settings, directory: Path) -> Iterator[str]:
     """The edge is a listener and a gateway. The cluster's other nodes serve no phone of theirs."""
-    # All phones share one certificate, so the limits of an identity must admit them all.
+    # All phones share one certificate and a few addresses, whose limits must admit them all.
     overrides: dict[str, object] = {
         "listener.limits.max_connections_per_identity": 10_000_000,
         "listener.limits.identity_input_rate_per_s": 10_000_000,
         "listener.limits.max_connections": 10_000_000,
+        "listener.limits.max_unauthenticated_connections_per_source": 8192,
     }
     for text in settings.overrides:
         key, _, value = text.partition("=")
@@ -175,7 +197,8 @@ def measure_listener(settings: Settings, directory: Path) -> Iterator[str]:
 def measure_peer(name: str, settings: Settings, directory: Path) -> Iterator[str]:
     ports = PortAllocator()
     edge, core = ports.allocate_address(), ports.allocate_address()
-    handshake_count = int(2.5 * HANDSHAKE_DURATION_S * settings.reconnections_per_s)
+    handshake_count = int(1.25 * (2 * HANDSHAKE_DURATION_S * settings.reconnections_per_s
+                                  + STORM_DURATION_S * STORM_HANDSHAKES_PER_S))
     max_connection_count = settings.connection_count + handshake_count
     variables = {
         "directory": directory, "edge_address": edge, "core_host": core.host,

@@ -11,6 +11,9 @@ KEEPALIVE_INTERVAL_S = 30
 MESSAGES_PER_PHONE_PER_S = 2100 / PRODUCTION_PHONE_COUNT
 HANDSHAKES_PER_S = 167
 HANDSHAKE_DURATION_S = 5
+# A storm offers more than any edge takes, so it shows the reconnections of a busy core.
+STORM_HANDSHAKES_PER_S = 5000
+STORM_DURATION_S = 0.3
 # Proxies receive on both routes: a keepalive at 98% of the interval, and 1.1 datagrams a message.
 SIGEDGE_DATAGRAMS_PER_PHONE_PER_S = 2 * (
     1 / (0.98 * KEEPALIVE_INTERVAL_S) + 1.1 * MESSAGES_PER_PHONE_PER_S
