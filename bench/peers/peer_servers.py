@@ -1,6 +1,7 @@
 """Measures Kamailio, HAProxy, a listener and udp_echo under edge_load."""
 
 import json
+import os
 import re
 import socket
 import subprocess
@@ -200,6 +201,9 @@ def measure_peer(name: str, settings: Settings, directory: Path) -> Iterator[str
     handshake_count = int(1.25 * (2 * HANDSHAKE_DURATION_S * settings.reconnections_per_s
                                   + STORM_DURATION_S * STORM_HANDSHAKES_PER_S))
     max_connection_count = settings.connection_count + handshake_count
+    if name == "haproxy" and 2 * max_connection_count + 100 > os.sysconf("SC_OPEN_MAX"):
+        raise RuntimeError(f"it needs {2 * max_connection_count + 100} file descriptors, expected "
+                           f"at most {os.sysconf('SC_OPEN_MAX')}; lower --connections")
     variables = {
         "directory": directory, "edge_address": edge, "core_host": core.host,
         "core_port": core.port, "max_connections": max_connection_count,

@@ -15,6 +15,8 @@ constexpr Duration kStallTimeout = 10s;
 constexpr Duration kFlushTimeout = 1s;
 // Handshakes delay the established connections by at most this much and one step.
 constexpr Duration kHandshakeTimeSlice = 2ms;
+// Fewer than an iteration's events, or new connections would fill the queue of ready descriptors.
+constexpr int kMaxAcceptsPerIteration = 64;
 constexpr std::size_t kMaxHandshakeInputSize = 64 << 10;
 constexpr Duration kCheckInterval = 10s;
 constexpr std::size_t kChecksPerTick = 10'000;
@@ -60,7 +62,8 @@ ConnectionServer::ConnectionServer(net::EventLoop& loop, const ListenerConfig& c
     listeners_.emplace_back(
         loop, std::move(sockets[index]),
         service::guard_descriptor_reserve(std::bind_front(&ConnectionServer::open_connection, this,
-                                                          std::cref(config.ports[index]))));
+                                                          std::cref(config.ports[index]))),
+        kMaxAcceptsPerIteration);
   }
 }
 
@@ -446,17 +449,26 @@ void ConnectionServer::close_connection(Connection& connection, CloseReason reas
   }
   // A client that was refused, or sends nothing, has no last bytes to receive.
   const bool needs_flush = connection.channel || reason == CloseReason::kHandshake;
-  connection.stream->set_read_paused(connection.is_paused = false);
-  connection.stream->close_after_flush();
+  if (needs_flush) {
+    connection.stream->set_read_paused(connection.is_paused = false);
+    connection.stream->close_after_flush();
+  }
   connection.authentication_deadline = kNoDeadline;
-  connection.stall_deadline = net::read_monotonic_time() + (needs_flush ? kFlushTimeout : 0s);
+  connection.stall_deadline =
+      needs_flush ? net::read_monotonic_time() + kFlushTimeout : kNoDeadline;
   update_timer(connection);
   closed_connections_.push_back(connection.id);
   release_task_.schedule();
 }
 
 void ConnectionServer::release_closed_connections() {
-  for (const ConnectionId id : std::exchange(closed_connections_, {})) router_.remove_client(id);
+  for (const ConnectionId id : std::exchange(closed_connections_, {})) {
+    router_.remove_client(id);
+    const auto entry = connections_.find(id);
+    if (entry == connections_.end() || entry->second.stall_deadline != kNoDeadline) continue;
+    entry->second.stream->reset_on_destruction();
+    remove_connection(entry->second);
+  }
 }
 
 void ConnectionServer::remove_connection(Connection& connection) {

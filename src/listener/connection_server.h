@@ -74,7 +74,7 @@ class ConnectionServer final : public RouterOutput {
     MonotonicTime last_read_at;
     MonotonicTime resume_at;
     MonotonicTime authentication_deadline = kNoDeadline;
-    MonotonicTime stall_deadline = kNoDeadline;  // Or that of the flush, if `is_closing`.
+    MonotonicTime stall_deadline = kNoDeadline;  // Or that of any flush, if `is_closing`.
     MonotonicTime timer = kNoDeadline;           // As in `timers_`.
   };
 

@@ -50,9 +50,7 @@ struct TcpListener::State : std::enable_shared_from_this<State> {
         resume_timer(loop, [this] { watcher->set_interest({.readable = true}); }) {}
 
   void accept_connections() {
-    // A loop with a batch interval makes only a few hundred iterations per second.
-    constexpr int kMaxAcceptsPerIteration = 512;
-    for (int index = 0; index < kMaxAcceptsPerIteration && socket; ++index) {
+    for (int index = 0; index < max_accept_count && socket; ++index) {
       SystemAddress peer{};
       socklen_t size = sizeof peer;
       FileDescriptor connection(
@@ -67,12 +65,14 @@ struct TcpListener::State : std::enable_shared_from_this<State> {
       }
       on_accept(std::move(connection), from_system_address(peer));
     }
+    if (watcher) watcher->report_backlog();
   }
 
   FileDescriptor socket;
   AcceptCallback on_accept;
   std::optional<DescriptorWatcher> watcher;
   Timer resume_timer;
+  int max_accept_count = 0;  // For each iteration.
 };
 
 Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop,
@@ -84,8 +84,11 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop,
   return std::make_unique<TcpListener>(loop, *std::move(socket), std::move(on_accept));
 }
 
-TcpListener::TcpListener(EventLoop& loop, FileDescriptor socket, AcceptCallback on_accept)
-    : state_(std::make_shared<State>(loop, std::move(socket), std::move(on_accept))) {}
+TcpListener::TcpListener(EventLoop& loop, FileDescriptor socket, AcceptCallback on_accept,
+                         int max_accepts_per_iteration)
+    : state_(std::make_shared<State>(loop, std::move(socket), std::move(on_accept))) {
+  state_->max_accept_count = max_accepts_per_iteration;
+}
 
 TcpListener::~TcpListener() {
   state_->watcher.reset();

@@ -28,8 +28,10 @@ class TcpListener {
   static Result<std::unique_ptr<TcpListener>> listen(EventLoop& loop, const SocketAddress& address,
                                                      AcceptCallback on_accept,
                                                      const SocketOptions& options = {});
-  // Takes a socket from listen_tcp_socket().
-  TcpListener(EventLoop& loop, FileDescriptor socket, AcceptCallback on_accept);
+  // Takes a socket from listen_tcp_socket(). A loop with a batch interval makes only a few hundred
+  // iterations per second.
+  TcpListener(EventLoop& loop, FileDescriptor socket, AcceptCallback on_accept,
+              int max_accepts_per_iteration = 512);
   TcpListener(const TcpListener&) = delete;
   TcpListener& operator=(const TcpListener&) = delete;
   ~TcpListener();

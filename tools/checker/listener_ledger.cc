@@ -6,7 +6,7 @@ namespace sigedge::checker {
 namespace {
 
 // The numbers of docs/listener.md and docs/load-testing.md.
-constexpr Duration kRecoveryTime = 5s;
+constexpr Duration kTrunkRecoveryTime = 5s;
 constexpr Duration kMaxReconnectTime = 15s;
 constexpr Duration kOutageDetectionTime = 5s;
 // A keepalive's timeout, and a listener's longest drain by default.
@@ -146,7 +146,7 @@ bool ListenerLedger::is_covered(const Entry& entry, const FaultTimeline& timelin
   const RunTime time = entry.request.scheduled_at;
   const Connection& connection = get_connection(entry);
   const NodeId listener{Role::kListener, connection.listener_index};
-  const Interval window{time - kRecoveryTime, time + kDeliveryBound};
+  const Interval window{time - kTrunkRecoveryTime, time + kDeliveryBound};
   return connection.interval.contains({time, time + kDeliveryBound}) &&
          !has_overlap(timeline.get_gateway_outages(), window) &&
          !timeline.has_overloaded_gateway(get_overload_window(time)) &&
@@ -207,8 +207,8 @@ void ListenerLedger::judge_connections(std::uint32_t phone_index, RunTime now,
     if (interval.end == kNever) continue;
     const std::string example = fmt::format("phone {} of listener:{} at {:.3f} s", phone_index,
                                             listener_index, to_seconds(interval.end));
-    const Interval window{std::max(interval.start - kRecoveryTime, interval.end - kMaxCloseDelay),
-                          interval.end};
+    const Interval window{
+        std::max(interval.start - kTrunkRecoveryTime, interval.end - kMaxCloseDelay), interval.end};
     if (!is_voluntarily_closed && !has_listener_fault(timeline, listener_index, window) &&
         !has_overlap(timeline.get_gateway_outages(), window) &&
         !timeline.is_overloaded({Role::kListener, listener_index}, window)) {
