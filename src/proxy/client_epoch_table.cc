@@ -28,16 +28,14 @@ std::size_t ClientEpochTable::get_segment_index(const Flow& flow) {
   return (get_random_bits(flow.id) >> 32) % kSegmentCount;
 }
 
-Acceptance ClientEpochTable::try_accept_resumed(Flow& flow, ClientEpoch client_epoch,
-                                                std::uint32_t sequence_number) {
+Acceptance ClientEpochTable::try_accept_other(Flow& flow, ClientEpoch client_epoch,
+                                              std::uint32_t sequence_number) {
   // A replay creates no entry, so the original process still learns of a reloaded floor.
   if (!flow.is_resumed && sequence_number <= flow.window.get_highest())
     return Acceptance::kBelowFloor;
   flow.is_resumed = true;
   Entry& entry = segments_[get_segment_index(flow)][&flow];
-  if (client_epoch == entry.current) {
-    return flow.window.try_accept(sequence_number) ? Acceptance::kCurrent : Acceptance::kReplay;
-  }
+  SIGEDGE_CHECK(client_epoch != entry.current);
   if (client_epoch != entry.candidate) {
     const std::uint32_t floor = get_highest(flow);
     if (sequence_number <= floor) return Acceptance::kBelowFloor;

@@ -20,19 +20,19 @@ enum class Acceptance : std::uint8_t {
 // only above both, so no earlier one has to be remembered (I4, journal/1280-client-epochs.md).
 class ClientEpochTable {
  public:
-  // Call it only for an authentic datagram. If `flow` has no validated path, an accepted client
-  // epoch is the current one at once.
-  [[nodiscard]] Acceptance try_accept(Flow& flow, ClientEpoch client_epoch,
-                                      std::uint32_t sequence_number) {
-    if (flow.is_resumed || client_epoch != ClientEpoch{}) {
-      return try_accept_resumed(flow, client_epoch, sequence_number);
-    }
+  // Call one of these for each authentic datagram, depending on its client epoch. A flow that has
+  // been loaded again has client epoch 0, and possibly another's floor.
+  [[nodiscard]] static Acceptance try_accept_current(Flow& flow, std::uint32_t sequence_number) {
     if (flow.window.try_accept(sequence_number)) return Acceptance::kCurrent;
-    return flow.window.get_highest() < kMinResumedSequenceNumber ? Acceptance::kReplay
-                                                                 : Acceptance::kBelowFloor;
+    return flow.is_resumed || flow.window.get_highest() < kMinResumedSequenceNumber
+               ? Acceptance::kReplay
+               : Acceptance::kBelowFloor;
   }
+  // If `flow` has no validated path, an accepted client epoch is the current one at once.
+  [[nodiscard]] Acceptance try_accept_other(Flow& flow, ClientEpoch client_epoch,
+                                            std::uint32_t sequence_number);
 
-  // Requires that try_accept() has just returned kCandidate. It leaves `flow` without a path.
+  // Requires that try_accept_other() has just returned kCandidate. It leaves `flow` without a path.
   void promote_candidate(Flow& flow);
   // Call it before destroying `flow`.
   void remove_flow(const Flow& flow);
@@ -58,8 +58,6 @@ class ClientEpochTable {
   static constexpr std::size_t kSegmentCount = 64;
 
   static std::size_t get_segment_index(const Flow& flow);
-  Acceptance try_accept_resumed(Flow& flow, ClientEpoch client_epoch,
-                                std::uint32_t sequence_number);
   [[nodiscard]] const Entry& get_entry(const Flow& flow) const;
 
   std::array<absl::flat_hash_map<const Flow*, Entry>, kSegmentCount> segments_;

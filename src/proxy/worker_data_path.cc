@@ -100,12 +100,17 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (!can_contact_phone(flow)) return count_drop(*check_validity(flow));
 
   PlaintextBuffer buffer;
-  const std::optional<ByteView> plaintext =
-      header.epoch == epoch_ && header.client_epoch == client_epochs_.get_current(flow)
-          ? open_datagram(get_traffic_keys(flow).uplink, datagram, buffer)
-          : open_datagram(key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id,
-                                                  header.epoch, header.client_epoch),
-                          datagram, buffer);
+  std::optional<ByteView> plaintext;
+  if (header.epoch == epoch_)
+    plaintext = open_datagram(get_traffic_keys(flow).uplink, datagram, buffer);
+  // The cached key proves the current client epoch, which saves looking it up.
+  const bool is_current_client = plaintext.has_value();
+  if (!plaintext &&
+      (header.epoch != epoch_ || flow.is_resumed || header.client_epoch != ClientEpoch{})) {
+    plaintext = open_datagram(key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id,
+                                                      header.epoch, header.client_epoch),
+                              datagram, buffer);
+  }
   if (!plaintext) return count_drop(DropReason::kAuthentication);
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
@@ -120,7 +125,9 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     return count_drop(DropReason::kMalformed);
   }
   const Acceptance acceptance =
-      client_epochs_.try_accept(flow, header.client_epoch, header.sequence_number);
+      is_current_client
+          ? ClientEpochTable::try_accept_current(flow, header.sequence_number)
+          : client_epochs_.try_accept_other(flow, header.client_epoch, header.sequence_number);
   if (acceptance == Acceptance::kBelowFloor) {
     send_reply(flow, source, header, {SequenceFloorFrame{client_epochs_.get_highest(flow)}});
   }
