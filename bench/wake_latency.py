@@ -16,6 +16,7 @@ from pathlib import Path
 
 from harness.app_link import open_app_link
 from harness.cluster import Cluster
+from harness.kamailio import DOMAIN
 from harness.kamailio_network import KamailioNetwork
 from harness.network_namespace import enter_network_namespace
 from harness.ports import Address, PortAllocator
@@ -36,7 +37,7 @@ def measure_link_rtt_ms(link: AccessLink, address: Address) -> float:
 
 def print_samples(name: str, samples_ms: list[float]) -> None:
     lowest, median, highest = min(samples_ms), statistics.median(samples_ms), max(samples_ms)
-    print(f"{name:40} min {lowest:4.0f}  median {median:4.0f}  max {highest:4.0f} ms")
+    print(f"{name:48} min {lowest:4.0f}  median {median:4.0f}  max {highest:4.0f} ms")
 
 
 class Measurement:
@@ -83,6 +84,41 @@ class Measurement:
         app.close()
         time.sleep(0.1)
 
+    def time_resumptions(self) -> None:
+        def resume_app() -> PushedApp:
+            with self._link.namespace.enter_thread():
+                resumed_app = PushedApp(self._network.cluster, *self._credential)
+                resumed_app.resume_flow(state)
+                return resumed_app.__enter__()
+
+        def kill_sleeping_app(resumed_app: PushedApp) -> None:
+            resumed_app.call_function("notify_sleep")
+            time.sleep(0.2)
+            self.kill_app(resumed_app)
+
+        with contextlib.closing(self.open_app()) as app:
+            app.register_contact()
+            app.find_serving_proxy(min_route_count=3)
+            state = app.save_state()
+        samples_ms = []
+        for _ in range(self._call_count):
+            time.sleep(0.2)
+            start_time = time.monotonic()
+            app = resume_app()
+            request = app.make_request("INVITE", f"sip:+15550100@{DOMAIN}")
+            request = request.replace_text(f"sip:caller@{DOMAIN}", APP_URI)
+            app.send_message(request)
+            received_request = self._network.carrier.receive_message(like=request)
+            samples_ms.append(1000 * (time.monotonic() - start_time))
+            self._network.carrier.send_response(received_request, 486)
+            app.receive_request(request)
+            app.close()
+        print_samples("resumption until an INVITE has passed the core", samples_ms)
+        for name, stop_app in (
+            ("close", PushedApp.close), ("kill", self.kill_app), ("sleep", kill_sleeping_app)
+        ):
+            self.time_calls(f"resumption until the INVITE, after a {name}", resume_app, stop_app)
+
     def time_sleeping_app(self) -> None:
         def wake_app() -> PushedApp:
             app.call_function("notify_wake")
@@ -123,8 +159,9 @@ def main() -> None:
         for name, stop_app in ("close", PushedApp.close), ("kill", measurement.kill_app):
             label = f"start until the INVITE, after a {name}"
             measurement.time_calls(label, measurement.open_app, stop_app)
-        with contextlib.suppress(AttributeError):  # An earlier release cannot sleep.
+        with contextlib.suppress(AttributeError):  # An earlier release can do neither.
             measurement.time_sleeping_app()
+            measurement.time_resumptions()
 
 
 if __name__ == "__main__":

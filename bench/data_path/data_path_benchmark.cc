@@ -33,6 +33,7 @@ class LoadedWorker final : public WorkerOutput {
   struct Phone {
     FlowId flow_id;
     EndpointId endpoint;
+    SecretKey secret;
     AeadKey uplink_key;
     DatagramSealer sealer{Direction::kUplink, 1};
   };
@@ -53,6 +54,7 @@ class LoadedWorker final : public WorkerOutput {
     FlowRecord record{.secret = SecretKey(get_system_random().generate_array<32>()),
                       .identity = fmt::format("sip:+1555{:07}@example.com", record_count_++),
                       .expires_at = kStartTime + 6h};
+    phone.secret = record.secret;
     phone.endpoint = make_endpoint_id(record.identity, {});
     phone.flow_id = record.flow_id =
         generate_flow_id(*view_.key_ring, phone.endpoint, kStartTime, get_system_random());
@@ -80,7 +82,28 @@ class LoadedWorker final : public WorkerOutput {
     worker_->handle_record(now_, record);
   }
 
+  // Returns the worker's time for the two datagrams with which a new process takes over the flow.
+  std::chrono::duration<double> resume_phone(Phone& phone) {
+    const ClientEpoch client_epoch{get_system_random().generate_u64() | 1};
+    std::construct_at(&phone.sealer, Direction::kUplink,
+                      phone.sealer.get_next_sequence_number() + kMinResumedSequenceNumber,
+                      client_epoch);
+    phone.uplink_key =
+        derive_traffic_key(phone.secret, Direction::kUplink, phone.flow_id, {}, client_epoch);
+    const auto send_keepalive = [&](Bytes plaintext) {
+      ByteWriter(plaintext).write_bytes(encode_frame(KeepaliveFrame{}));
+      DatagramBuffer buffer;
+      const ByteView datagram = seal_datagram(phone, plaintext, buffer);
+      const auto start_time = std::chrono::steady_clock::now();
+      worker_->handle_datagram(now_, {}, datagram);
+      return std::chrono::steady_clock::now() - start_time;
+    };
+    const auto challenge_time = send_keepalive({});
+    return challenge_time + send_keepalive(encode_frame(make_response(phone)));
+  }
+
   Phone& select_phone() { return phones_[random_() % kFlowCount]; }
+  Phone& get_phone(std::size_t index) { return phones_[index]; }
   [[nodiscard]] const KeyRing& get_key_ring() const { return *view_.key_ring; }
   [[nodiscard]] std::int64_t get_output_count() const { return output_count_; }
   [[nodiscard]] double get_bytes_per_flow() const { return bytes_per_flow_; }
@@ -91,12 +114,17 @@ class LoadedWorker final : public WorkerOutput {
     DatagramBuffer buffer;
     load_flow(seal_datagram(phone, encode_frame(KeepaliveFrame{}), buffer),
               seal_record(get_key_ring(), record, get_system_random()));
+    worker_->handle_datagram(now_, {},
+                             seal_datagram(phone, encode_frame(make_response(phone)), buffer));
+  }
 
+  // Answers the latest output.
+  PathResponseFrame make_response(const Phone& phone) {
     PlaintextBuffer plaintext;
-    const AeadKey key = derive_traffic_key(record.secret, Direction::kDownlink, phone.flow_id, {});
+    const AeadKey key = derive_traffic_key(phone.secret, Direction::kDownlink, phone.flow_id, {},
+                                           phone.sealer.get_client_epoch());
     ByteReader reader(open_datagram(key, last_output_, plaintext).value().subspan(8));
-    const PathResponseFrame response{std::get<PathChallengeFrame>(read_frames(reader)[0]).token};
-    worker_->handle_datagram(now_, {}, seal_datagram(phone, encode_frame(response), buffer));
+    return {std::get<PathChallengeFrame>(read_frames(reader)[0]).token};
   }
 
   void send_datagram(const PhonePath& /*path*/, ByteView datagram) override {
@@ -198,6 +226,18 @@ void load_flow(benchmark::State& state) {
       });
 }
 
+// It leaves every flow resumed, so it runs after those of flows that are not.
+void resume_flow(benchmark::State& state) {
+  LoadedWorker& worker = get_loaded_worker();
+  const double initial_heap_size = read_heap_size();
+  for (std::size_t index = 0; state.KeepRunning(); ++index) {
+    state.SetIterationTime(
+        worker.resume_phone(worker.get_phone(index * 7919 % kFlowCount)).count());
+  }
+  // It includes the validations' expiry queue, which a tick would empty.
+  state.counters["bytes_per_flow"] = (read_heap_size() - initial_heap_size) / kFlowCount;
+}
+
 // One of 24 proxies after 6 hours at 4,000 new flows/s, each flow on two proxies.
 void fill_replay_floors(benchmark::State& state) {
   const KeyRing key_ring = *KeyRing::create(std::array{ClusterKey{}}, 0);
@@ -235,6 +275,8 @@ BENCHMARK_CAPTURE(receive_frame, ack, encode_frame(AckFrame{}));
 BENCHMARK_CAPTURE(send_frame, fragment_800, encode_fragment(800));
 BENCHMARK_CAPTURE(send_frame, ack, encode_frame(AckFrame{}));
 BENCHMARK(load_flow)->Iterations(200 * kChunkSize);
+BENCHMARK(resume_flow)->Iterations(kFlowCount)->UseManualTime();
+BENCHMARK_CAPTURE(receive_frame, resumed_keepalive, encode_frame(KeepaliveFrame{}));
 BENCHMARK(fill_replay_floors)->Iterations(6h / 3ms);
 BENCHMARK(rank_proxies)->Arg(24)->Arg(300)->Arg(3000);
 

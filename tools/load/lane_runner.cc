@@ -255,8 +255,7 @@ void LaneRunner::resume_phone(RunTime time, std::uint32_t phone_index,
                               const client::SavedFlow& saved) {
   fleet_.resume_phone(phone_index, saved);
   if (state_.scenario.traffic.rates_per_s[Direction::kUplink] == 0) return;
-  traffic_.queue_message(time, Direction::kUplink, phone_index);
-  traffic_.send_queued_messages();
+  traffic_.send_checked_message(time, Direction::kUplink, phone_index);
 }
 
 // A phone leaves only between messages, so every message that was sent must still be delivered.

@@ -289,8 +289,6 @@ void PhoneFleet::resume_phone(std::uint32_t phone_index, const client::SavedFlow
   Phone& phone = phones_[phone_index];
   const client::DeviceTime now{net::read_monotonic_time(), net::read_wall_time()};
   phone.is_withdrawn = false;
-  if (!is_ready(phone_index)) ++ready_count_;
-  serving_proxies_[phone_index] = 0;  // Until call_client() sets it.
   ++state_.record.counters[Counter::kResumptions];
   ++phone.client_generation;
   phone.nat = generate_nat();

@@ -64,7 +64,8 @@ class PhoneFleet final : private client::ClientOutput {
   void reconnect_phone(std::uint32_t phone_index);
   // Returns nothing unless the phone is ready, and has just one flow.
   [[nodiscard]] std::optional<client::SavedFlow> save_flow(std::uint32_t phone_index) const;
-  // Replaces the client with one that resumes `saved` behind a new NAT. It is ready at once.
+  // Replaces the client with one that resumes `saved` behind a new NAT. A phone that has closed its
+  // flow is ready again once its routes have answered.
   void resume_phone(std::uint32_t phone_index, const client::SavedFlow& saved);
   // Ends the phone, and starts a new endpoint under its index.
   void replace_phone(std::uint32_t phone_index, bool closes_flow);

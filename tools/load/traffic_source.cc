@@ -83,7 +83,11 @@ void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
     }
     phone_index = state_.random.generate_index(state_.phone_count);
   }
+  send_checked_message(scheduled_at, direction, phone_index);
+}
 
+void TrafficSource::send_checked_message(RunTime scheduled_at, Direction direction,
+                                         std::uint32_t phone_index) {
   const checker::MessageIndex index =
       state_.messages.record_send({.scheduled_at = scheduled_at,
                                    .network_delay = fleet_.get_one_way_delay(phone_index),

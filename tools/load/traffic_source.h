@@ -20,6 +20,8 @@ class TrafficSource {
   // to a random one that is.
   void queue_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
   void send_queued_messages();
+  // Sends at once, even if the phone is not ready.
+  void send_checked_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
   // These messages are in no ledger.
   void send_flood_uplink(std::uint32_t phone_index);
   void send_flood_downlink(const EndpointId& endpoint);
