@@ -112,13 +112,14 @@ int RouteChecker::count_as_routes(const std::vector<const Host*>& proxies) const
       {static_cast<int>(proxies.size()), zones.size() < 3 ? 2 : 3, world_.parameters.route_count});
 }
 
-// A new route needs the flow's record, and its proxy's admission.
+// A new route needs the flow's record. Only a proxy whose capacity is limited may refuse it.
 int RouteChecker::count_possible_routes(const Host& phone) const {
   std::vector<const Host*> proxies = list_working_proxies(phone);
   std::erase_if(proxies, [&](const Host* proxy) {
     ProxyProcess& process = proxy->get_process<ProxyProcess>();
     return !is_connected_to_any(*proxy, world_.get_hosts(Role::kStore)) ||
-           (!process.admits_second_routes() && !has_route(phone, *proxy));
+           (!has_third_route_capacity_ && !process.admits_second_routes() &&
+            !has_route(phone, *proxy));
   });
   return std::min(count_as_routes(proxies), has_third_route_capacity_ ? 3 : 2);
 }
