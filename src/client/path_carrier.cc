@@ -72,9 +72,11 @@ void CarrierSelector::send_due_probe(PathContext& context, bool is_idle) {
   if (route != nullptr && reply_deadline_ == kNoDeadline &&
       context.try_spend(due_, tries_tcp ? kTokensForAttempt : 1)) {
     const Path& path = route->path;
-    reply_deadline_ = context.now + (path.rtt.has_estimate()
-                                         ? path.get_probe_timeout(path.rtt.get_timeout(0) + 100ms)
-                                         : path.get_probe_timeout());
+    // A new connection takes a round trip of its own.
+    const Duration timeout = path.rtt.has_estimate()
+                                 ? path.get_probe_timeout(path.rtt.get_timeout(0) + 100ms)
+                                 : path.get_probe_timeout();
+    reply_deadline_ = context.now + (is_on_udp() || path.has_replied() ? timeout : 2 * timeout);
     if (tries_tcp) {
       context.output.send_keepalive(context.now, *route, {{Transport::kTcp, carrier_.ip_version}});
     } else if (fallback_ && !(suspects_size() && fallback_->transport == Transport::kTcp)) {

@@ -366,6 +366,8 @@ void PathModel::start_round(MonotonicTime now) {
       if (path.has_failed() && ++path.miss_count > kFailureRoundCount) path = {};
     } else if (++keepalive_count <= kRouteCount) {
       path.request_keepalive(Priority::kPeriodic);
+    } else {
+      increment_count(path.timeout_count);  // It must not keep the flow from becoming silent.
     }
     // A proxy that has never replied deserves no second round.
     if (path.state == State::kClosed && path.miss_count == 1) ++path.miss_count;

@@ -53,7 +53,7 @@ TEST(ProxySearchTest, RepeatedRequestReachesTheOnlyRunningProxyOfTwelve) {
   EXPECT_LE(max_lost_count, 2);
 }
 
-// Expected to fail: a refused connection costs a token too.
+// Expected to fail: P8 and one message's retransmissions allow fewer than nine discoveries.
 TEST(ProxySearchTest, MessageReachesTheOnlyRunningProxyOfTwelveAfterCrashes) {
   int max_lost_count = 0;
   for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
