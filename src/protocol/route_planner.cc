@@ -21,7 +21,7 @@ bool has_zone(const Candidates& candidates, std::uint16_t zone_index) {
 }
 
 // Returns at most `target_count` of `ranked`, in different zones as far as a phone can afford that.
-// It adds one route to those that are open, or more if the phone would otherwise lack a standby.
+// It adds one route to those that are open, or any number if none is.
 Candidates select_routes(const Candidates& ranked, std::size_t target_count,
                          const RouteRequest& request) {
   const auto is_open = [&](const Candidate& candidate) {
@@ -51,7 +51,7 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
         (is_preferred && new_count == 0 && open_zones.size() < required_count &&
          !has_zone(open_zones, candidate.zone_index))) {
       need = RouteNeed::kSecond;
-    } else if (!is_preferred || (new_count != 0 && open_count >= required_count)) {
+    } else if (!is_preferred || (new_count != 0 && open_count != 0)) {
       return false;
     }
     const double handicap = need == RouteNeed::kSecond ? 0 : 1 + (is_complete ? kMoveHandicap : 0);
