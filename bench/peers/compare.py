@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--phones", nargs="+", type=int, default=[PRODUCTION_PHONE_COUNT],
                         help="the loads, in phones per proxy, in ascending order")
     parser.add_argument("--workers", type=int, default=1, help="of each proxy; the echo has one")
-    parser.add_argument("--connections", type=int, default=4000,
+    parser.add_argument("--connections", type=int, default=8000,
                         help="a peer's TLS connections, which carry the traffic of all phones, and "
                              "the sockets of the echo's clients")
     parser.add_argument("--max-flows", type=int,

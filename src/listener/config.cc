@@ -10,12 +10,19 @@ namespace {
 
 using service::ConfigValue;
 
+bool is_connectable(std::string_view address) {
+  const std::optional<sip::HostPort> parsed = sip::parse_host_port(address);
+  if (!parsed || parsed->port == 0) return false;
+  const Result<SocketAddress> literal = parse_socket_address(fmt::format("{}:1", parsed->host));
+  return !literal || !literal->ip.is_wildcard();
+}
+
 PortConfig read_port(const ConfigValue& table, ClientTransport transport) {
   const PortConfig port{transport, table["listen_address"].read_address(),
                         table["advertised_address"].read_string("")};
   if (port.listen_address.port == 0) table["listen_address"].reject("a port from 1 to 65535");
-  if (!port.advertised_address.empty() && !sip::parse_host_port(port.advertised_address)) {
-    table["advertised_address"].reject("HOST or HOST:PORT");
+  if (!port.advertised_address.empty() && !is_connectable(port.advertised_address)) {
+    table["advertised_address"].reject("HOST or HOST:PORT, to which a client can connect");
   }
   return port;
 }
@@ -89,9 +96,12 @@ Result<ListenerConfig> load_listener_config(const std::string& path) {
     config.ports.push_back(read_port(root, ClientTransport::kTls));
     if (const ConfigValue websocket = root["websocket"]; websocket.is_present()) {
       config.ports.push_back(read_port(websocket, ClientTransport::kWebSocket));
+      if (config.ports.back().listen_address == config.ports.front().listen_address) {
+        websocket["listen_address"].reject("another address than that of TLS");
+      }
       for (const ConfigValue& origin : websocket["allowed_origins"].read_array()) {
         if (!is_valid_origin(config.allowed_origins.emplace_back(origin.read_string()))) {
-          origin.reject("SCHEME://HOST or SCHEME://HOST:PORT, without a path");
+          origin.reject("SCHEME://HOST or SCHEME://HOST:PORT, without a path or the default port");
         }
       }
       // An empty list would select the default, which is any origin.

@@ -102,6 +102,11 @@ UpgradeDecision answer_upgrade_request(std::string_view request, const OriginPol
                   compute_accept_value(key))};
 }
 
-bool is_valid_origin(std::string_view text) { return parse_origin_host(text).has_value(); }
+bool is_valid_origin(std::string_view text) {
+  // Browsers omit a scheme's default port (RFC 6454 section 6.2).
+  const bool has_default_port = (text.starts_with("https:") && text.ends_with(":443")) ||
+                                (text.starts_with("http:") && text.ends_with(":80"));
+  return parse_origin_host(text) && !has_default_port;
+}
 
 }  // namespace sigedge::listener

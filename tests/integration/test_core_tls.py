@@ -159,7 +159,7 @@ def test_own_certificate_is_reloaded_and_peer_needs_its_ip(start_cluster, certif
     wait_until(lambda: read_gateway_name("loopback") == "other-name", "the reload has finished", 10)
 
 
-def test_shipped_core_keeps_a_call_through_the_crashes_of_a_gateway_and_a_node(start_cluster, ports):
+def test_shipped_core_keeps_a_call_when_a_gateway_and_a_node_crash(start_cluster, ports):
     addresses = [ports.allocate_address() for _ in range(2)]
     cluster = start_cluster(
         proxies=1, gateways=2, gateway_workers=2, listeners=1, listener_workers=1,

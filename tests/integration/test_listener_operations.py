@@ -82,7 +82,8 @@ def test_listener_without_gateways_answers_no_keepalive_and_then_closes(cluster)
         killed_at = time.monotonic()
         gateway.kill()
         assert 9.9 < client.wait_for_close() - killed_at < 15
-    assert listener.get_metric("sigedge_listener_closed_connections_total", reason="no_gateway") == 1
+    metric_name = "sigedge_listener_closed_connections_total"
+    assert listener.get_metric(metric_name, reason="no_gateway") == 1
 
 
 def test_drain_closes_connections_gradually_and_waits_for_a_transaction(cluster):
@@ -113,6 +114,8 @@ def test_drain_closes_connections_gradually_and_waits_for_a_transaction(cluster)
         drain.result()
     listener.wait_for_exit()
     cluster.wait_until_healthy()
+    refusal = cluster.run_admin_command("drain", "listener:1", expected_status=1).stderr
+    assert "the only listener" in refusal
 
 
 def test_ticket_keys_rotate_and_only_listeners_hold_them(cluster):
@@ -205,6 +208,10 @@ def test_request_survives_the_crash_of_its_gateway(start_cluster):
     ('client_authentication = "none"', "client_authentication"),
     ('proxy_protocol_ips = ["10.0.0.0/33"]', "10.0.0.0/24"),
     ('advertised_address = "sip://host"', "HOST or HOST:PORT"),
+    ('advertised_address = "0.0.0.0:5061"', "can connect"),
+    ('advertised_address = "[::]"', "can connect"),
+    ('advertised_address = "host:0"', "can connect"),
+    ('allowed_origins = ["https://app.example.net:443"]', "default port"),
     ('unknown_key = 1', "unknown_key"),
     ('allowed_origins = []', "at least one origin"),
 ])

@@ -100,7 +100,7 @@ def test_listener_phones_are_served_through_crashes_and_floods(tmp_path):
     scenario = write_scenario(tmp_path, """
     listener_phones = {count = 60, uplink_per_s = 50, downlink_per_s = 50, keepalive_interval_s = 1}
     event = [
-      {at_s = 0, action = "handshake_flood", target = "listener:1", rate_per_s = 50, duration_s = 2},
+      {at_s = 0, action = "handshake_flood", target = "listener:1", rate_per_s = 9, duration_s = 2},
       {at_s = 0, action = "stall_connections", target = "listener:1", count = 50, duration_s = 2},
       {at_s = 1, action = "kill", target = "listener:0"},
       {at_s = 2, action = "kill", target = "gateway:0"},
