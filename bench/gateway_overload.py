@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Measure a gateway's goodput against its offered load, and plot it for several builds.
+"""Measure a gateway's or two proxies' goodput against the offered load, and plot several builds.
 
-The gateway has 10% of a core. After 8 s of overload, the loads take turns, so that a change of the
+Each has 10% of a core. After 8 s of overload, the loads take turns, so that a change of the
 machine's speed affects them alike.
 """
 
@@ -17,10 +17,10 @@ SETTLING_S = 8
 COLORS = ("#c0392b", "#1f618d", "#1e8449")
 
 
-def make_scenario(capacity_per_s: int, cycle_count: int, traffic_line: str) -> str:
+def make_scenario(capacity_per_s: int, cycle_count: int, traffic_line: str, role: str) -> str:
     duration_s = SETTLING_S + cycle_count * len(LOADS) * STEP_S
     events = [
-        f'{{ at_s = 0, action = "limit_cpu", target = "gateway:0", cpu_percent = 10, '
+        f'{{ at_s = 0, action = "limit_cpu", target = "{role}:all", cpu_percent = 10, '
         f"duration_s = {duration_s} }}",
         *(
             f'{{ at_s = {SETTLING_S + index * STEP_S}, action = "surge", '
@@ -31,7 +31,7 @@ def make_scenario(capacity_per_s: int, cycle_count: int, traffic_line: str) -> s
     rate_per_s = LOADS[0] * capacity_per_s / 2
     return f"""event = [{", ".join(events)}]
 run = {{ duration_s = {duration_s}, max_generator_lag_ms = 500 }}
-cluster = {{ proxies = 2 }}
+cluster = {{ proxies = 2, gateway_workers = {1 if role == "gateway" else 2} }}
 phones = {{ count = 5000, rtt_ms = [20, 300] }}
 generator = {{ phone_threads = 2, phone_sockets = 1, batch_interval_ms = 1 }}
 [traffic]
@@ -43,7 +43,7 @@ sizes = [[800, 1]]
 """
 
 
-def summarize_report(path: Path) -> dict[float, tuple[float, float, float]]:
+def summarize_report(path: Path, role: str) -> dict[float, tuple[float, float, float]]:
     """Return the goodput, its uplink percentage and the median second's refusal p99, by load."""
     points = json.loads(path.read_text())["time_series"][SETTLING_S:]
     rows = {}
@@ -61,6 +61,10 @@ def summarize_report(path: Path) -> dict[float, tuple[float, float, float]]:
             )
             for direction in ("uplink", "downlink")
         )
+        if role == "proxy":  # The gateway has also forwarded what they have not delivered.
+            downlink = -uplink + statistics.mean(
+                point["messages_sent"] - point["messages_undelivered"] for point in selected
+            )
         refusal_ms = statistics.median(point["refusal_delay_ms"]["p99"] for point in selected)
         rows[load] = (uplink + downlink, 100 * uplink / max(uplink + downlink, 1), refusal_ms)
     return rows
@@ -103,18 +107,22 @@ def main() -> None:
     plot = commands.add_parser("plot", help="print and plot reports, labelled by file name")
     plot.add_argument("svg", type=Path)
     plot.add_argument("reports", type=Path, nargs="+")
+    for command_parser in (run, plot):
+        command_parser.add_argument("--role", choices=("gateway", "proxy"), default="gateway")
     options = parser.parse_args()
 
     if options.command == "run":
         scenario_path = options.report.with_suffix(".toml")
         line = "core_limits_requests = false" if options.core_ignores_limits else ""
-        scenario_path.write_text(make_scenario(options.capacity_per_s, options.cycle_count, line))
+        scenario_path.write_text(
+            make_scenario(options.capacity_per_s, options.cycle_count, line, options.role)
+        )
         command = [options.sigedge_load, "run", scenario_path, "--report", options.report]
         raise SystemExit(subprocess.run(command, check=False).returncode)
 
     percents_by_name = {}
     for path in options.reports:
-        rows = summarize_report(path)
+        rows = summarize_report(path, options.role)
         best_per_s = max(row[0] for row in rows.values())
         percents_by_name[path.stem] = [100 * row[0] / best_per_s for row in rows.values()]
         for load, (goodput_per_s, uplink_percent, refusal_ms) in rows.items():

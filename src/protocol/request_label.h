@@ -17,6 +17,11 @@ inline std::uint8_t compute_request_bucket(std::uint16_t hash) {
   return compress_fraction(hash) / (256 / kRequestBucketCount);
 }
 
+// Returns the highest fraction with the bucket of `fraction`.
+inline std::uint16_t round_up_to_bucket(std::uint16_t fraction) {
+  return expand_fraction(compress_fraction(fraction) | (256 / kRequestBucketCount - 1));
+}
+
 inline std::uint8_t make_request_label(const MessageId& id, bool is_last_fragment) {
   return (is_last_fragment ? kFirstLastFragmentLabel : kFirstRequestLabel) +
          compute_request_bucket(compute_admission_hash(id));

@@ -14,6 +14,8 @@ constexpr double kPushCost = 0.5;
 // Of a trunk message.
 constexpr std::size_t kTypicalSize = 1024;
 constexpr Duration kMaxInputDelay = 40ms;
+// The service time of a worker that was starved of CPU time would make later bursts look long.
+constexpr Duration kMeterLifetime = 5s;
 
 }  // namespace
 
@@ -47,6 +49,11 @@ void FragmentQueue::start_batch(MonotonicTime now, std::size_t max_served_count,
   if (is_busy_ && elapsed <= ServiceTimeMeter::kMaxBatchDuration) {
     meter_.add_sample(elapsed, (1 - kPushCost) * static_cast<double>(served_count_) +
                                    kPushCost * static_cast<double>(pushed_count_));
+  }
+  if (is_busy_) meter_expires_at_ = now + kMeterLifetime;
+  if (now >= meter_expires_at_) {
+    meter_ = {};
+    meter_expires_at_ = kNoDeadline;
   }
   meter_.count_served(elapsed, served_count_);
   input_delay_ = input.socket_delay + meter_.predict_delay(input.trunk_byte_count / kTypicalSize);

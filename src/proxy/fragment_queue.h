@@ -68,6 +68,7 @@ class FragmentQueue {
   AdmissionLevel level_;
   WorkClassifier classifier_;
   ServiceTimeMeter meter_;
+  MonotonicTime meter_expires_at_ = kNoDeadline;
   // In the order of service.
   std::deque<Entry> ordinary_;
   std::deque<Entry> excess_;

@@ -16,13 +16,13 @@ constexpr double kNeutralFraction = 1.0 / 3;
 // The base's relative change per second, for each factor of 2 from there.
 constexpr double kIntegralGain = 0.06;
 constexpr double kMinFactor = 1.0 / 256;
-// Without a queue, that change grows by this much per second: tenfold takes 1 s.
-constexpr double kIdleAcceleration = 5;
+// Without a queue, that change grows by this much per second: tenfold takes 0.8 s.
+constexpr double kIdleAcceleration = 7;
 constexpr double kMinBaseFraction = 0.01;
 // Phones follow a change only after a round trip or more, so the response to the queue is weak.
 constexpr double kProportionalExponent = 0.35;
 // The worker admits more than it announces, for the phones that have an older level.
-constexpr double kWorkerFactor = 1.15;
+constexpr double kWorkerFactor = 1.05;
 
 constexpr double kRefusalsPerServed = 0.08;
 constexpr double kUnusedRefusalRetention = 0.8;  // For each tick.
@@ -66,8 +66,10 @@ void SenderAdmission::update_levels(MonotonicTime now, const AdmissionLevel& lev
 
 void SenderAdmission::update_filter(Duration socket_delay) {
   for (const WorkClass work_class : kRefusableClasses) {
-    worker_level_.set_fraction(
-        work_class, to_fraction(kWorkerFactor * get_fraction(sender_level_, work_class)));
+    const double fraction = kWorkerFactor * get_fraction(sender_level_, work_class);
+    // It has paid for every fragment that the filter passes.
+    worker_level_.set_fraction(work_class,
+                               fraction == 0 ? 0 : round_up_to_bucket(to_fraction(fraction)));
   }
   const Counts counts = std::exchange(counts_, {});
   if (counts.received != 0) is_flooded_ = 2 * counts.authentic < counts.received;

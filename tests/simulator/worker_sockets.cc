@@ -61,11 +61,12 @@ void WorkerSockets::handle_tick(proxy::Worker& worker) {
   read_queues();
 }
 
-// A batch is one packet and one fragment of a new request.
+// At a limited rate, a batch is one packet and one fragment of a new request.
 void WorkerSockets::serve_requests() {
   const bool has_time = capacity_.get_wait_time(world_.scheduler.get_time()) == 0s;
+  const std::size_t batch_size = capacity_.get_service_time() == 0s ? 64 : 1;
   const Socket& socket = sockets_.at(TrafficClass::kOrdinary);
-  worker_->finish_batch(host_.read_clock(), has_time ? 1 : 0,
+  worker_->finish_batch(host_.read_clock(), has_time ? batch_size : 0,
                         {socket.limit.predict_delay(socket.packets.size())});
 }
 

@@ -71,6 +71,54 @@ class MessageSenderTest : public testing::Test, public SenderLink {
   MessageSender sender_{kInstance, 1 << 20, *this};
 };
 
+class SenderAdmissionLevelTest : public MessageSenderTest {
+ protected:
+  static constexpr AdmissionLevel kNoRequests{{AdmissionLevel::kAll, 0, 0, 0}};
+
+  std::optional<AdmissionLevel> get_admission_level(MonotonicTime, const EndpointId&,
+                                                    ProxyId proxy_id, bool) override {
+    return levels_.at(proxy_id);
+  }
+  void send_request() {
+    ASSERT_TRUE(
+        sender_.send_message(now_, kPeer, Bytes(1), {.priority = MessagePriority::kNewRequest}));
+  }
+
+  std::map<ProxyId, std::optional<AdmissionLevel>> levels_ = {{kPrimary, AdmissionLevel{}},
+                                                              {kStandby, AdmissionLevel{}}};
+};
+
+TEST_F(SenderAdmissionLevelTest, RequestAvoidsTheProxyThatWouldRefuseIt) {
+  is_redundant_ = true;
+  levels_[kPrimary] = kNoRequests;
+  send_request();
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 2, fragment 0"));
+}
+
+TEST_F(SenderAdmissionLevelTest, OnlyNewRequestIsRefusedIfNoAnsweringProxyAdmitsIt) {
+  levels_ = {{kPrimary, kNoRequests}, {kStandby, std::nullopt}};
+  send_request();
+  send_message(1);
+  advance_time(10ms);
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kRefused));
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0"));
+}
+
+TEST_F(SenderAdmissionLevelTest, RequestThatMayHaveArrivedTimesOutInsteadOfBeingRefused) {
+  send_request();
+  levels_ = {{kPrimary, kNoRequests}, {kStandby, kNoRequests}};
+  advance_time(300ms);
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kTimedOut));
+  EXPECT_EQ(sent_.size(), 1);
+}
+
+TEST_F(SenderAdmissionLevelTest, RetransmissionWaitsForTheProxysQueue) {
+  send_request();
+  levels_[kPrimary]->queue_delay = 2s;
+  advance_time(2500ms);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "2250 ms, proxy 2, fragment 0"));
+}
+
 TEST_F(MessageSenderTest, AlternatesRoutesWithBackoffAndStopsAtDeadline) {
   send_message(1);
   advance_time(3500ms);

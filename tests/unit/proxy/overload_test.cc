@@ -128,6 +128,118 @@ TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopiesFromGateways) {
   EXPECT_TRUE(replies_.empty());
 }
 
+class WorkerQueueTest : public WorkerTest {
+ protected:
+  WorkerQueueTest() {
+    validate_first_path();
+    worker_->finish_batch(now_, /*max_served_count=*/0);
+  }
+
+  void send_request(std::uint64_t number, MessagePriority priority = MessagePriority::kNewRequest) {
+    send_from_phone(seal_frames(
+        {FragmentFrame{.message_id = {1, number}, .count = 1, .content = to_byte_view("x")},
+         GatewayNameFrame{.diversion_quorum = 1, .priority = priority}}));
+  }
+
+  void send_downlink(std::uint64_t number, MessagePriority priority) {
+    Bytes frame;
+    ByteWriter writer(frame);
+    write_frame(writer,
+                FragmentFrame{.message_id = {1, number}, .count = 1, .content = to_byte_view("x")});
+    send_from_gateway(RelayedFrame{.endpoint = endpoint_, .frame = frame, .priority = priority});
+  }
+
+  // The socket then has a backlog of `delay`.
+  void run_batches(Duration duration, Duration delay) {
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      advance_time(Worker::kTickInterval);
+      worker_->finish_batch(now_, /*max_served_count=*/64, {.socket_delay = delay});
+    }
+    replies_.clear();
+  }
+
+  std::uint64_t count_downlink() { return worker_->get_statistics().downlink_fragment_count; }
+};
+
+TEST_F(WorkerQueueTest, AcknowledgementsAndEstablishedCallsOvertakeNewRequests) {
+  send_request(1);
+  send_downlink(1, MessagePriority::kNewCall);
+  send_request(2, MessagePriority::kNormal);
+  send_downlink(2, MessagePriority::kNormal);
+  EXPECT_EQ(get_relayed_count(), 1);
+  EXPECT_EQ(count_downlink(), 1);
+  replies_.clear();
+  send_downlink_ack();
+  EXPECT_TRUE(replies_.at(0).get_frame<AckFrame>());
+  worker_->finish_batch(now_, /*max_served_count=*/64);
+  EXPECT_EQ(get_relayed_count(), 2);
+  EXPECT_EQ(count_downlink(), 2);
+}
+
+TEST_F(WorkerQueueTest, CopyOfWaitingFragmentIsRelayedOnce) {
+  send_request(1);
+  send_request(1);
+  worker_->finish_batch(now_, /*max_served_count=*/64);
+  EXPECT_EQ(get_relayed_count(), 1);
+}
+
+TEST_F(WorkerQueueTest, PauseDiscardsWaitingFragments) {
+  send_request(1);
+  send_downlink(1, MessagePriority::kNewRequest);
+  now_ += 2 * timing::kPauseThreshold;
+  worker_->handle_trunk_open(now_, kTestTrunkId);
+  send_from_gateway(GatewayStatus{});
+  worker_->finish_batch(now_, /*max_served_count=*/64);
+  EXPECT_EQ(get_relayed_count() + count_downlink(), 0);
+}
+
+TEST_F(WorkerQueueTest, StandingDelayRefusesOnlyNewRequestsAndTellsThePhone) {
+  run_batches(5s, /*delay=*/2s);
+  EXPECT_TRUE(is_reported_busy_);
+  EXPECT_EQ(worker_->get_request_filter().max_bucket, 0);
+  send_request(7);
+  EXPECT_EQ(replies_.at(0).get_frame<RefusalFrame>().value().message_number, 7);
+  const OverloadFrame frame = replies_[0].get_frame<OverloadFrame>().value();
+  EXPECT_TRUE(frame.is_busy);
+  EXPECT_EQ(frame.level.get_fraction(WorkClass::kNewRequest), 0);
+  send_request(8, MessagePriority::kNormal);
+  EXPECT_EQ(get_relayed_count(), 1);
+
+  run_batches(3s, /*delay=*/0s);
+  EXPECT_EQ(worker_->get_request_filter(), RequestFilter{});
+  send_downlink_ack();
+  EXPECT_FALSE(replies_.at(0).get_frame<OverloadFrame>());
+}
+
+TEST_F(WorkerQueueTest, BacklogOfForgedDatagramsRefusesNothing) {
+  Bytes forged = seal_frame();
+  forged.back() ^= 1;
+  for (int count = 0; count < 10; ++count) send_from_phone(forged);
+  run_batches(5s, /*delay=*/2s);
+  EXPECT_EQ(worker_->get_request_filter(), RequestFilter{});
+  send_request(1);
+  EXPECT_EQ(get_relayed_count(), 1);
+}
+
+TEST(SocketQueueLimitTest, AllowsBurstOfMessagesButNoStandingQueue) {
+  for (const TrafficClass queue : {kOrdinary, kKeepalive}) {
+    SocketQueueLimit limit(queue);
+    MonotonicTime now{1h};
+    // One unit is read per millisecond, so the result is a delay.
+    const auto read_backlog = [&](Duration duration) {
+      for (const MonotonicTime end = now + duration; now < end;)
+        limit.record_read(now += 1ms, 1, true);
+      return limit.get_max_size();
+    };
+    EXPECT_EQ(read_backlog(20ms), SIZE_MAX);
+    EXPECT_EQ(read_backlog(81ms), queue == kOrdinary ? 1450 : 200);
+    EXPECT_EQ(limit.predict_delay(300), 300ms);
+    EXPECT_EQ(read_backlog(3s), queue == kOrdinary ? 50 : 200);
+    limit.record_read(now, 1, /*has_backlog=*/false);
+    EXPECT_EQ(limit.get_max_size(), SIZE_MAX);
+  }
+}
+
 class PhoneSocketTest : public testing::Test {
  protected:
   void send_datagrams(std::size_t count, TrafficClass traffic_class) {
@@ -179,6 +291,45 @@ TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
     const auto first = classes_.begin() + first_index;
     EXPECT_LE(std::find(first, classes_.end(), kOrdinary) - first, 64) << static_cast<int>(queue);
   }
+}
+
+TEST_F(PhoneSocketTest, SlowWorkersKernelDropsWhatWouldWaitTooLong) {
+  batch_delay_ = 60ms;
+  send_datagrams(200, kKeepalive);
+  ASSERT_TRUE(loop_.run_until([&] { return classes_.size() >= 128; }, 30s));
+  send_datagrams(1200, kKeepalive);  // The buffer's original size holds them.
+  batch_delay_ = 0s;
+  ASSERT_TRUE(receive_all_datagrams());
+  EXPECT_GT(socket_.read_drop_count(kKeepalive), 300);
+}
+
+TEST_F(PhoneSocketTest, KernelDropsExactlyTheMalformedTypesAndTheFilteredLabels) {
+  const RequestFilter filter{.max_bucket = 3, .max_last_fragment_bucket = 20};
+  socket_.set_request_filter(filter);
+  std::size_t malformed_count = 2;
+  std::size_t filtered_count = 0;
+  phone_.send_datagram(address_, Bytes(kDatagramOverhead - 1, 0x10));
+  phone_.send_datagram(address_, Bytes(100, 0x10));  // Its sequence number has over 32 bits.
+  for (int type = 0; type <= UINT8_MAX; ++type) {
+    Bytes datagram(100);
+    datagram[0] = type;
+    if (type >= kResumedTypeBit) std::fill(&datagram[29], &datagram[41], 1);
+    const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+    const bool is_malformed = !header || header->direction != Direction::kUplink;
+    const bool is_filtered = !filter.passes(datagram);
+    malformed_count += is_malformed ? 1 : 0;
+    filtered_count += is_filtered ? 1 : 0;
+    sent_count_ += is_malformed || is_filtered ? 0 : 1;
+    phone_.send_datagram(address_, datagram);
+  }
+  EXPECT_EQ(filtered_count, 2 * (28 + 11));
+  EXPECT_TRUE(loop_.run_until(
+      [&] {
+        return socket_.read_malformed_count() == malformed_count &&
+               socket_.read_drop_count(kOrdinary) == filtered_count &&
+               classes_.size() == sent_count_;
+      },
+      30s));
 }
 
 TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
