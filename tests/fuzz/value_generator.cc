@@ -13,9 +13,14 @@ AeadKey derive_datagram_key(const DatagramHeader& header) {
 void ValueGenerator::advance_time() { now_ += 1ms * (1 << generate_index(14)); }
 
 DatagramHeader ValueGenerator::learn_from_datagram(ByteView datagram) {
-  const DatagramHeader header = decode_datagram_header(datagram).value();
+  DatagramHeader header = decode_datagram_header(datagram).value();
   PlaintextBuffer buffer;
-  ByteReader reader(open_datagram(derive_datagram_key(header), datagram, buffer).value());
+  std::optional<ByteView> plaintext;
+  for (std::uint64_t number = 0; !plaintext && number < kClientEpochCount; ++number) {
+    header.client_epoch = ClientEpoch{number};
+    plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
+  }
+  ByteReader reader(plaintext.value());
   if (header.direction == Direction::kDownlink) reader.read_u64();
   const FrameList frames = read_frames(reader);
   if (const auto* frame = find_frame<PathChallengeFrame>(frames)) learn_number(frame->token);

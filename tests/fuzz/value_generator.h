@@ -8,6 +8,9 @@
 
 namespace sigedge::fuzz {
 
+// Client epochs are the numbers below it.
+inline constexpr std::uint8_t kClientEpochCount = 3;
+
 // Turns a fuzzer's input into what an authenticated but hostile peer might send. Most values come
 // from small ranges, so that they match the receiver's state, and some are extreme.
 class ValueGenerator {

@@ -63,7 +63,7 @@ class WorkerHarness final : proxy::WorkerOutput {
         generator_.generate_index(8) == 7 ? generator_.generate_epoch() : worker_->get_epoch(),
         generator_.generate_index(8) == 7 ? generator_.generate_number() : ++sequence_number_,
         {},
-        ClientEpoch{generator_.generate_index(8) / 3U}};
+        ClientEpoch{generator_.generate_index(3 * kClientEpochCount - 1) / 3U}};
     const proxy::PhonePath source{make_address(generator_.generate_index(2)),
                                   generator_.generate_transport()};
     worker_->handle_datagram(now, source, generator_.generate_datagram(header));

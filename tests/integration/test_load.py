@@ -55,6 +55,19 @@ def stop_undeclared_nodes(generator, role):
                 os.kill(int(pid), signal.SIGSTOP)
 
 
+def test_resumptions_need_no_handshake_and_lose_nothing_among_replays(tmp_path):
+    events = """event = [
+        {at_s = 0, action = "replay_flood", rate_per_s = 500, duration_s = 4},
+        {at_s = 0.5, action = "resume", count = 60, duration_s = 1},
+        {at_s = 2, action = "resume", count = 30, stopped_s = 0.5},
+    ]"""
+    report = run_scenario(write_scenario(tmp_path, events))
+    assert report["passed"] and report["rehandshakes"] == 0
+    assert report["messages"]["undelivered"] == 0
+    # A phone that always has a message in flight, or that churn replaces, does not restart.
+    assert 45 <= report["resumption_delay_ms"]["count"] <= report["resumptions"] <= 90
+
+
 def assert_lossless_takeover(report):
     assert report["passed"] and report["violations"] == []
     assert (report["flows"], report["rehandshakes"]) == (90, 0)
