@@ -33,7 +33,9 @@ epochs and the second window. A flow that was never resumed has no entry, and on
 | Any other | The number is above both windows' highest | It becomes the candidate, with a window whose floor is that highest number |
 | Any other | Otherwise not | SEQUENCE_FLOOR, under its own key; no state changes |
 
-The candidate becomes current when it answers its challenge from the challenged address. The token is random, and new whenever the candidate or its address changes. Downlink frames go to the
+A flow that is loaded again has client epoch 0 as its current one, which also gets SEQUENCE_FLOOR if the floor is a resumed process's.
+
+The candidate becomes current when it answers its challenge from the challenged address. The token is random, and ends after 3 s without a datagram, when the candidate or its address changes, and when the current epoch validates an address. Downlink frames go to the
 current epoch meanwhile, and are also held for the candidate, so it rings after two round trips. If the flow has no validated address, there is nobody to protect, and the candidate becomes current at once. The replaced epoch
 loses its window, and its highest number stays in the free slot. An eviction saves the higher of both slots' numbers.
 
@@ -71,15 +73,15 @@ current one was validated has seen no later token (R2).
 
 **Messages (P5).** Each process draws its own sender instance, as before, so gateways neither confuse its messages with its predecessor's nor take an old ACK for a new one. Their duplicate table is by endpoint, and
 knows no flows. But **REFUSAL has only a message number**, and can leave after a promotion, or for the candidate's fragment: a process could be told "certainly not sent" about another's message 1. A resumed process therefore
-numbers its messages from a random 62-bit value. A request that the previous process received without acknowledging it reaches the new one too; P5 is per process.
+numbers its messages from a random value below 2^30. A request that the previous process received without acknowledging it reaches the new one too; P5 is per process.
 
 **Deadlines.** The first message needs the cluster time before any reply. The state has it together with the wall clock and the monotonic clock. If both have advanced equally, within 1 s, the process trusts the result. Otherwise,
 as after a reboot, its messages wait one round trip for a keepalive's reply. A wrong clock thus cannot give a withheld message a distant deadline.
 
 **Amplification.** SEQUENCE_FLOOR has 68 bytes, for a trigger of at least 53, and costs no state, like RESYNC.
 
-**Unusable state.** A checksum covers the state together with the service name, the certificate and the instance. Damaged, foreign or expired state is ignored. A proxy cannot answer for a flow that is revoked or unknown, and one of 0.4.0
-drops the new type, so a resumed flow that has no reply for 3 s starts an ordinary handshake. A client offers no state until a plan has said that all proxies know the new types.
+**Unusable state.** The state has a checksum, and a digest of the service name, the instance, the authorities, and the certificate or the token's owner. Damaged, foreign or expired state is ignored. A proxy cannot answer for a flow that is revoked or unknown, and one of 0.4.0
+drops the new type, so a resumed flow that has no reply for 5 to 7 s starts an ordinary handshake. A client offers no state until one of its routes' proxies has sent a plan.
 
 ## What remains
 
@@ -102,4 +104,11 @@ drops the new type, so a resumed flow that has no reply for 3 s starts an ordina
 ## Model
 
 `model/resume.pml` has the original and a resumed process, whose counters skip at will, and a proxy that evicts, changes its epoch and restarts. The network delivers any datagram to anyone at any time.
-P3, P4, R1 and R2 hold in all 856,478 states with 3 uplink datagrams and a fault, and in all 1,129,108 with 4 and none. Each of nine removed parts has a counterexample, among them the echo of H.
+P3, P4, R1 and R2 hold in all 886,460 states with 3 uplink datagrams and a fault, in all 1,206,482 with 4 and none, and in all 1,215,815 with three processes and none. Each of eleven removed parts has a
+counterexample, among them the echo of H. The first version also passed with a fault and 4 datagrams (22 million states) or three processes (34 million), and with 2 faults and 2 downlink datagrams (21 million).
+
+## What the review changed
+
+The text above includes the remedies for [the review](1340-review-of-client-epochs.md)'s seven findings. The first version numbered messages from 62 bits, which the registrar cannot compare; left the original process without
+SEQUENCE_FLOOR after an eviction; gave the token no end; did not bind state to a token's owner; had no rule for accepting SEQUENCE_FLOOR or for a counter without room; and handshook after 3 s.
+An attacker who has withheld many of a candidate's datagrams can still extend its token by 3 s with each.
