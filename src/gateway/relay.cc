@@ -205,13 +205,18 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
             .min_timeout = kTimeoutWithoutEstimate};
   }
   const bool has_standby = trunks_.has_standby();
+  Duration min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms;
+  // An idle phone's own round trip says nothing about the queues of proxies that are all busy.
+  if (ranked.last_resort_count == ranked.proxies.size()) {
+    min_timeout = std::max(min_timeout, congestion_.get_queue_timeout());
+  }
   return {
       .proxies = std::move(ranked.proxies),
       .rtt = rtt,
       .cluster_time = clock_.get_time(now),
       .is_redundant = has_standby && !overload_.is_overloaded() && !congestion_.is_congested(now),
       .silent_count = ranked.last_resort_count,
-      .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
+      .min_timeout = min_timeout};
 }
 
 // A proxy drops no fragment of a gateway, so a retransmission is not for its overload.
@@ -394,7 +399,9 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
       handle_fragment(proxy_id, message, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
-    if (rtt) locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
+    if (!rtt) return;
+    locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
+    if (!is_listener_endpoint(relayed.endpoint)) congestion_.add_round_trip_time(*rtt);
   } else if (relayed.frame.empty() && relayed.phone_address && !is_revoked(relayed)) {
     output_.report_path({relayed.endpoint, relayed.flow_created_at, *relayed.phone_address});
   }

@@ -30,8 +30,8 @@ std::size_t count_fragments(const Bytes& content) {
 Duration compute_timeout(const PeerRoutes& routes, int timeout_count, Duration age) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
   if (age >= kBackoffAge) return kBackoffTimeout;
-  return std::max(routes.rtt.get_timeout(timeout_count),
-                  timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
+  return std::max({routes.rtt.get_timeout(timeout_count), routes.min_timeout,
+                   timeout_count == 0 ? 0ms : kMinRepeatedTimeout});
 }
 
 // Returns the best of the first `route_count` routes that is not in `tried_proxies`.

@@ -519,6 +519,28 @@ TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringOverload) {
   }
 }
 
+TEST_F(RelayTest, WaitsForAcknowledgementsThatQueueAtBusyProxies) {
+  start_proxies(2);
+  int phone_count = 0;
+  const auto count_retransmissions = [&](Duration rtt) {
+    const std::uint64_t previous_count = relay_.get_statistics().retransmission_count;
+    for (int index = 0; index < 200; ++index) {
+      Phone& phone = add_phone(std::to_string(++phone_count));
+      phone.rtt = rtt;
+      start_call(phone);
+    }
+    advance_time(5s);
+    return relay_.get_statistics().retransmission_count - previous_count;
+  };
+  count_retransmissions(1500ms);
+  EXPECT_EQ(count_retransmissions(1500ms), 400);
+  for (auto& [proxy_id, proxy] : proxies_) proxy.is_busy = true;
+  advance_time(1s);
+  EXPECT_EQ(count_retransmissions(1500ms), 0);
+  count_retransmissions(100ms);
+  EXPECT_EQ(count_retransmissions(600ms), 200);
+}
+
 TEST_F(RelayTest, MakesNoSecondCopyAfterLateAcknowledgementsOfManyIdentities) {
   start_proxies(2);
   for (const int identity_count : {10, 200}) {
