@@ -23,6 +23,8 @@ It deleted the proxies' table of diversions, the estimate of the submission time
 **Result.** `scenarios/gateways/avoided-gateways.toml`, 102,000 messages with 3% loss, one run each: 752 duplicates before, 2 with the order alone, and 0 once a gateway that was avoided also discarded retransmissions with quorum 0.
 A phone sends those through a route that has no offer yet. A single first copy can be overtaken by its retransmission, and has no quorum that shows it, so it visits the gateways too.
 
+**The order must be the same in every proxy.** It depended on the proxies' shares, through the zones of a phone's routes, and on a late heartbeat. Both differ between congested proxies, so it now ignores them.
+
 **Cost.** A retransmission takes a round trip more to each gateway that was avoided in the last 10 s and precedes its target.
 
 **What remains,** by reading: a message whose two first copies are *both* delayed on the way to their proxies until after its retransmission has been delivered, if an avoidance starts in between.

@@ -40,6 +40,12 @@ Placement::Placement(std::span<const Node> nodes) {
   for (auto& [name, zone] : zones) zones_.push_back(std::move(zone));
 }
 
+void Placement::reset_shares() {
+  for (Zone& zone : zones_) {
+    for (auto& [proxy_id, capacity] : zone.proxies) capacity.share = RouteCapacity::kFullShare;
+  }
+}
+
 Placement::Candidates Placement::rank_candidates(const EndpointId& endpoint,
                                                  std::size_t count) const {
   // Every zone supplies one proxy before any zone supplies a second.

@@ -44,6 +44,8 @@ class Placement {
                                                   std::size_t count) const;
   // Returns the zones of the first two proxies for `endpoint`, with empty names for missing zones.
   [[nodiscard]] std::array<std::string_view, 2> find_route_zones(const EndpointId& endpoint) const;
+  // Gives every proxy its full share.
+  void reset_shares();
   [[nodiscard]] std::size_t get_zone_count() const { return zones_.size(); }
 
  private:

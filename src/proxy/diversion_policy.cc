@@ -9,10 +9,10 @@ using timing::kMaxGatewaySilence;
 FragmentRoute select_first_route(const GatewayNameFrame& name,
                                  std::span<const GatewayChoice> choices) {
   const GatewayChoice* named = find_choice(choices, name.gateway_id);
-  const GatewayChoice* offered = find_first_offer(choices);
+  const GatewayChoice* substitute = find_substitute(choices);
   const bool stays = name.diversion_quorum == 0 ||
-                     (named != nullptr && (!named->is_avoided || offered->is_avoided));
-  return stays ? FragmentRoute{named} : FragmentRoute{offered, name.diversion_quorum > 1};
+                     (named != nullptr && (!named->is_avoided || substitute->is_avoided));
+  return stays ? FragmentRoute{named} : FragmentRoute{substitute, name.diversion_quorum > 1};
 }
 
 FragmentRoute select_retransmission_route(MonotonicTime now, const GatewayMonitor& monitor,
@@ -30,7 +30,7 @@ FragmentRoute select_retransmission_route(MonotonicTime now, const GatewayMonito
       order.push_back(&choice);
     }
   }
-  if (order.empty()) return {named != nullptr ? named : find_first_offer(choices), false, false};
+  if (order.empty()) return {named != nullptr ? named : find_substitute(choices), false, false};
 
   auto* const previous = std::ranges::find(order, returned_by, &GatewayChoice::gateway_id);
   const std::size_t index = previous == order.end() ? 0 : previous - order.begin() + 1;

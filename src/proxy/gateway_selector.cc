@@ -6,10 +6,22 @@
 #include <utility>
 
 namespace sigedge::proxy {
+namespace {
+
+const GatewayChoice* find_least(std::span<const GatewayChoice> choices, const auto& get_rank) {
+  return choices.empty() ? nullptr : &*std::ranges::min_element(choices, {}, get_rank);
+}
+
+std::pair<bool, bool> get_offer_rank(const auto& gateway) {
+  return {gateway.is_minority || gateway.is_unresponsive, gateway.is_avoided};
+}
+
+}  // namespace
 
 GatewayChoice GatewaySelector::Candidate::make_choice() const {
   const auto& [trunk_id, status] = *trunk;
-  return {trunk_id, make_gateway_id(status.worker.process_id), is_avoided, is_minority};
+  return {trunk_id, make_gateway_id(status.worker.process_id), is_avoided, is_minority,
+          is_unresponsive};
 }
 
 const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id) {
@@ -17,11 +29,14 @@ const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, Gateway
   return choice == choices.end() ? nullptr : &*choice;
 }
 
-const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices) {
-  const auto choice = std::ranges::min_element(choices, {}, [](const GatewayChoice& entry) {
-    return std::pair(entry.is_minority, entry.is_avoided);
+const GatewayChoice* find_substitute(std::span<const GatewayChoice> choices) {
+  return find_least(choices, [](const GatewayChoice& choice) {
+    return std::pair(choice.is_minority, choice.is_avoided);
   });
-  return choice == choices.end() ? nullptr : &*choice;
+}
+
+const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices) {
+  return find_least(choices, [](const GatewayChoice& choice) { return get_offer_rank(choice); });
 }
 
 // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
@@ -32,6 +47,7 @@ GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(
 }
 
 bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& status) {
+  unresponsive_ids_.erase(trunk_id);
   const auto [entry, is_new] = statuses_.try_emplace(trunk_id);
   const GatewayStatus previous = std::exchange(entry->second, status);
   const bool needs_index = is_new || previous.worker != status.worker ||
@@ -44,11 +60,12 @@ bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& statu
 bool GatewaySelector::mark_unresponsive(TrunkId trunk_id) {
   const auto entry = statuses_.find(trunk_id);
   if (entry == statuses_.end()) return false;
-  entry->second.proxy_zone_count = 0;
+  unresponsive_ids_.insert(trunk_id);
   return !std::exchange(entry->second.core_nodes, {}).empty();
 }
 
 void GatewaySelector::remove_trunk(TrunkId trunk_id) {
+  unresponsive_ids_.erase(trunk_id);
   if (statuses_.erase(trunk_id) != 0) index_gateways();
 }
 
@@ -61,7 +78,7 @@ void GatewaySelector::update_avoidance(const GatewayMonitor& monitor) {
 GatewayChoices GatewaySelector::list_choices(const EndpointId& endpoint,
                                              ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
-  sort_candidates(endpoint, candidates, /*ranks_avoided_last=*/false);
+  sort_candidates(endpoint, candidates, /*is_offer=*/false);
   GatewayChoices choices;
   for (const Candidate& candidate : candidates) choices.push_back(candidate.make_choice());
   return choices;
@@ -70,8 +87,9 @@ GatewayChoices GatewaySelector::list_choices(const EndpointId& endpoint,
 GatewayOfferFrame GatewaySelector::make_offer(const EndpointId& endpoint,
                                               ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
-  sort_candidates(endpoint, candidates, /*ranks_avoided_last=*/true);
-  GatewayOfferFrame offer{.is_minority = candidates.empty() || candidates.front().is_minority ||
+  sort_candidates(endpoint, candidates, /*is_offer=*/true);
+  GatewayOfferFrame offer{.is_minority = candidates.empty() ||
+                                         get_offer_rank(candidates.front()).first ||
                                          deadline > candidates.front().trunk->second.max_deadline};
   const std::size_t count = std::min(candidates.size(), offer.gateway_ids.size());
   for (std::size_t index = 0; index < count; ++index) {
@@ -144,6 +162,7 @@ GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& e
     const GatewayStatus& status = candidate.trunk->second;
     candidate.is_minority =
         is_minority(status.proxy_zone_count.value_or(UINT16_MAX), get_zone_count());
+    candidate.is_unresponsive = unresponsive_ids_.contains(candidate.trunk->first);
     // Among gateways that all joined too late for this message, the earliest is the best.
     const std::pair fit(deadline <= status.max_deadline,
                         std::min(deadline - status.min_deadline, 0us));
@@ -158,7 +177,7 @@ GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& e
 // zone then takes either a route or the named gateway, and never both
 // (journal/0311-zone-partitions.md).
 void GatewaySelector::sort_candidates(const EndpointId& endpoint, Candidates& candidates,
-                                      bool ranks_avoided_last) const {
+                                      bool is_offer) const {
   if (has_several_zones_) {
     const auto [first_zone, second_zone] = placement_.find_route_zones(endpoint);
     for (Candidate& candidate : candidates) {
@@ -167,8 +186,9 @@ void GatewaySelector::sort_candidates(const EndpointId& endpoint, Candidates& ca
     }
   }
   std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
-    return std::tuple(candidate.is_minority, ranks_avoided_last && candidate.is_avoided,
-                      candidate.is_in_route_zone, ~candidate.weight);
+    return std::tuple(
+        is_offer ? get_offer_rank(candidate) : std::pair(candidate.is_minority, false),
+        candidate.is_in_route_zone, ~candidate.weight);
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <optional>
@@ -21,13 +22,15 @@ struct GatewayChoice {
   GatewayId gateway_id{};
   bool is_avoided = false;  // Most proxies have demoted it.
   bool is_minority = false;
+  bool is_unresponsive = false;  // This worker alone may think so, so it changes only offers.
 };
 using GatewayChoices = absl::InlinedVector<GatewayChoice, 16>;
 
 // Returns null if `choices` lacks the gateway.
 const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id);
 
-// Returns null if `choices` is empty.
+// These return null if `choices` is empty. The first is the target of a diversion.
+const GatewayChoice* find_substitute(std::span<const GatewayChoice> choices);
 const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices);
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
@@ -35,7 +38,10 @@ const GatewayChoice* find_first_offer(std::span<const GatewayChoice> choices);
 class GatewaySelector {
  public:
   // Of all proxies, whether or not they are lost.
-  void set_placement(Placement placement) { placement_ = std::move(placement); }
+  void set_placement(Placement placement) {
+    placement_ = std::move(placement);
+    placement_.reset_shares();  // They change within a message's lifetime.
+  }
   // Returns whether plan_detours() may have changed.
   bool update_status(TrunkId trunk_id, const GatewayStatus& status);
   // Until its next status, the gateway worker reaches no core node and no zone. Returns as above.
@@ -43,8 +49,8 @@ class GatewaySelector {
   void remove_trunk(TrunkId trunk_id);
   void update_avoidance(const GatewayMonitor& monitor);
 
-  // Returns the gateways whose ranges suit `deadline` best. Their order is that of the offer if
-  // none is avoided.
+  // Returns the gateways whose ranges suit `deadline` best. Their order is the same in every proxy:
+  // that of the offer if none is avoided or unresponsive.
   [[nodiscard]] GatewayChoices list_choices(const EndpointId& endpoint, ClusterTime deadline) const;
   // The offer is a minority's unless its first gateway hears most zones and accepts `deadline`.
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint,
@@ -71,6 +77,7 @@ class GatewaySelector {
     std::uint64_t weight = 0;
     bool is_avoided = false;
     bool is_minority = false;
+    bool is_unresponsive = false;
     bool is_in_route_zone = false;
 
     [[nodiscard]] GatewayChoice make_choice() const;
@@ -86,12 +93,12 @@ class GatewaySelector {
 
   // Returns the gateways whose ranges suit `deadline` best.
   [[nodiscard]] Candidates list_candidates(const EndpointId& endpoint, ClusterTime deadline) const;
-  void sort_candidates(const EndpointId& endpoint, Candidates& candidates,
-                       bool ranks_avoided_last) const;
+  void sort_candidates(const EndpointId& endpoint, Candidates& candidates, bool is_offer) const;
   void index_gateways();
 
   Placement placement_;
   Statuses statuses_;
+  absl::flat_hash_set<TrunkId> unresponsive_ids_;
   // The rest is derived from `statuses_`.
   std::vector<Gateway> gateways_;
   absl::flat_hash_map<std::uint64_t, TrunkId> trunks_by_sender_;

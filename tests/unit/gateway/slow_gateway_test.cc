@@ -153,6 +153,25 @@ TEST_P(SlowGatewayTest, DeliversEachMessageOnceWhileAvoidancesStartAndEnd) {
             0);
 }
 
+// Its first copy is delivered through one proxy, and its retransmission takes one that hears no
+// heartbeats from the substitute, and has other shares.
+TEST_P(SlowGatewayTest, DeliversOnceAtTheSubstituteOfAMissingGatewayWhateverAProxyMeasures) {
+  proxies_[0].trunks.set_route_planner(std::make_shared<RoutePlanner>(
+      planner_->apply_reports({}, {{proxies_[1].id, RouteCapacity{.share = 0}}})));
+  for (Link& link : links_) {
+    if (link.gateway->zone_index == 1 && link.proxy_index == 0) link.stalled_until = now_ + 2s;
+  }
+  advance_time(2s, [&] {
+    const Message message = make_message();
+    const GatewayId missing_id = make_gateway_id(kZoneCount + 1);
+    for (const std::size_t index : {0, 1, 2})
+      send_copy(message, index, {missing_id, 1, index != 0});
+  });
+  advance_time(1s);
+  EXPECT_EQ(deliveries_.size(), message_count_);
+  for (const auto& [endpoint, deliveries] : deliveries_) ASSERT_EQ(deliveries.size(), 1);
+}
+
 TEST_P(SlowGatewayTest, AvoidsFlappingGatewayUntilItHasBeenGoodForTheHoldTime) {
   pause_gateway(0, 300ms);
   advance_time(3s);
