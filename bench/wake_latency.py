@@ -13,16 +13,20 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from harness.app_link import open_app_link
 from harness.cluster import Cluster
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import KamailioNetwork
+from harness.kamailio_network import KamailioNetwork, UserAgent
 from harness.network_namespace import enter_network_namespace
 from harness.ports import Address, PortAllocator
-from harness.processes import SIGEDGE
-from harness.pushed_app import APP_URI, PushedApp, receive_push
+from harness.processes import SIGEDGE, ChildProcess, run_command
+from harness.pushed_app import APP_URI, PUSH_PARAMETERS, PushedApp, receive_push
+from harness.sip_socket import Peer
 from promise_audit.access_network import AccessLink
+
+App = TypeVar("App", PushedApp, UserAgent)
 
 # A push service's delay. It spreads the starts over the core's and the gateways' repetitions.
 PUSH_DELAY_RANGE_S = (0.1, 2.1)
@@ -50,7 +54,7 @@ class Measurement:
             return PushedApp(self._network.cluster, *self._credential).__enter__()
 
     def time_calls(
-        self, name: str, start_app: Callable[[], PushedApp], stop_app: Callable[[PushedApp], None]
+        self, name: str, start_app: Callable[[], App], stop_app: Callable[[App], object]
     ) -> None:
         samples_ms = []
         for _ in range(self._call_count):
@@ -133,6 +137,28 @@ class Measurement:
             suspend_app(app)
             self.time_calls("wake-up until the INVITE", wake_app, suspend_app)
 
+    def time_agent_processes(self, name: str, *flags: object) -> None:
+        """Each call starts a new process, behind which the phone keeps running."""
+
+        def start_agent() -> UserAgent:
+            with self._link.namespace.enter_thread():
+                process.enter_context(ChildProcess(command, cluster.directory / "agent.log"))
+            return phone
+
+        cluster, ip = self._network.cluster, socket.inet_ntoa(self._link.ip)
+        agent_address = Address(ip, 5060)
+        config_path = cluster.write_agent_config(*self._credential)
+        command = [SIGEDGE, "agent", "--config", config_path, "--listen", agent_address, *flags]
+        with self._link.namespace.enter_thread():
+            phone = UserAgent(Address(ip, 5070), Peer(agent_address), "app")
+        phone.contact = phone.contact.replace(">", PUSH_PARAMETERS + ">")
+        with phone, contextlib.ExitStack() as process:
+            start_agent()
+            time.sleep(1)
+            phone.register_contact()
+            process.close()
+            self.time_calls(name, start_agent, lambda _: process.close())
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -162,6 +188,10 @@ def main() -> None:
         with contextlib.suppress(AttributeError):  # An earlier release can do neither.
             measurement.time_sleeping_app()
             measurement.time_resumptions()
+        measurement.time_agent_processes("the agent's exec until the INVITE")
+        if "--state-file" in run_command(SIGEDGE, "agent", "--help").stdout:
+            flags = "--state-file", directory / "agent.state"
+            measurement.time_agent_processes("the same, with saved state", *flags)
 
 
 if __name__ == "__main__":

@@ -50,3 +50,12 @@ It is CLOSE on every route, with the flow kept; no new frame was needed. A lost 
 The first test failed in about one run of seven. I guessed that the CLOSE had overtaken a keepalive in another queue, and a fix for that changed nothing.
 The app had gone to sleep while its third proxy was still reading the record, and that proxy takes a second datagram of the keepalive class for a repetition. It is a
 window of milliseconds with the effect of a lost CLOSE, so it stays.
+
+## The last milliseconds
+
+Packet times of a new agent process showed 15 ms beyond the handshake's three round trips. The handshake thread slept for its batch interval after the first
+store's reply, although no other handshake was there to share it. It now does not batch while it has exactly one connection, which moved the median from 529 to 516 ms
+(both on a busy machine). Under load nothing changes, so a busy proxy still adds up to 32 ms; that was not measured.
+
+From `exec` of the agent, the median is 539 ms, and 229 ms with saved state. It sends its SYN after 20 to 27 ms, of which `sigedge --version` alone takes 15: the one
+program of all roles loads 46 libraries. Five round trips of that link and 30 ms are 535 ms, so the agent misses the goal by 4 ms, and the library meets it.

@@ -27,6 +27,9 @@ constexpr std::size_t kMaxHandshakeInputSize = 16'384;
 constexpr Duration kHandshakeLingerTimeout = 1s;
 constexpr Duration kHandshakeSweepInterval = 100ms;
 constexpr Duration kDescriptorRetryDelay = 1s;
+// Concurrent handshakes then share wake-ups, store requests and warm caches. A handshake waits for
+// up to four intervals.
+constexpr Duration kHandshakeBatchInterval = 8ms;
 
 }  // namespace
 
@@ -124,7 +127,7 @@ class HandshakeService::State {
     const MonotonicTime now = net::read_monotonic_time();
     const auto entry =
         connections_.emplace(now + options_.step_timeout, std::make_shared<Connection>());
-    metrics_.set_connection_count(connections_.size());
+    record_connection_count();
     if (!sweep_timer_.is_armed()) sweep_timer_.start_periodic(kHandshakeSweepInterval);
 
     Connection& connection = *entry->second;
@@ -444,7 +447,13 @@ class HandshakeService::State {
       connection_shares_.release(hash_source(connection.peer.ip));
     }
     connections_.erase(connection.table_entry);
+    record_connection_count();
+  }
+
+  // A single connection has nothing to share. Without any, the next ones may be refusals.
+  void record_connection_count() {
     metrics_.set_connection_count(connections_.size());
+    loop_.set_batch_interval(connections_.size() == 1 ? 0ms : kHandshakeBatchInterval);
   }
 
   net::EventLoop& loop_;

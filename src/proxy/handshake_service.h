@@ -29,7 +29,8 @@ struct HandshakeCallbacks {
 
 // Serves a proxy's TCP ports (protocol/handshake_messages.h and tls_framing.h). Sockets and
 // admission are handled on `loop`, so refusals stay fast under overload; public-key work runs on
-// the service's own low-priority threads. The rules in net/event_loop.h apply.
+// the service's own low-priority threads. It sets the batch interval of `loop`. The rules in
+// net/event_loop.h apply.
 class HandshakeService {
  public:
   // Takes a socket from listen_tcp_socket(). `tls_context` has the proxy's certificate and trusts

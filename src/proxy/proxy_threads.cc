@@ -4,13 +4,6 @@
 #include "proxy/flow_search.h"
 
 namespace sigedge::proxy {
-namespace {
-
-// Concurrent handshakes then share wake-ups, store requests and warm caches. A handshake waits for
-// about four intervals.
-constexpr Duration kHandshakeBatchInterval = 8ms;
-
-}  // namespace
 
 ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, ProcessEpoch& epoch,
                            ProxySockets sockets,
@@ -44,7 +37,6 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   handshake_thread_.enable_monitoring();
   handshake_thread_.run_and_wait([&] {
     net::EventLoop& loop = handshake_thread_.get_loop();
-    loop.set_batch_interval(kHandshakeBatchInterval);
     handshake_store_.emplace(loop, node.get_tls_context());
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
