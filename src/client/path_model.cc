@@ -49,6 +49,10 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     validated_at_ = now;
     if (carrier_.record_mtu_reply()) revalidate_paths(&route);
   }
+  // Its proxy has got no CLOSE, and would be used until the NAT mapping expires.
+  if (get_standing(route) == Standing::kSpare && find_frame<FragmentFrame>(frames) != nullptr) {
+    path.state = State::kMoved;
+  }
   const MonotonicTime idle_since = std::exchange(idle_since_, now);
   if (std::ranges::none_of(frames, is_reply) || !record_reply(now, route, carrier)) return false;
 

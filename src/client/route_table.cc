@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace sigedge::client {
+namespace {
+
+// A proxy that got no CLOSE can send messages until its idle timeout of three intervals.
+constexpr int kRetainedRoundCount = 4;
+
+}  // namespace
 
 bool Route::set_address(const SocketAddress& address) {
   const SocketAddress previous = std::exchange(entry.address, address);
@@ -68,7 +74,8 @@ Route& RouteTable::add_unlisted_route(const RouteEntry& entry) {
 
 void RouteTable::remove_unused_routes() {
   const auto is_unused = [](const Route& route) {
-    return !route.is_planned && !route.path.was_contacted() && !route.path.has_failed();
+    return !route.is_planned && !route.path.was_contacted() && !route.path.has_failed() &&
+           route.path.reply_age >= kRetainedRoundCount;
   };
   routes_.erase(std::remove_if(begin() + listed_count_, end(), is_unused), end());
   routes_.shrink_to_fit();

@@ -51,7 +51,7 @@ class RouteTable {
   void apply_route_list(const RouteList& routes);
   void apply_alternate_routes(const RouteList& routes);
   Route& add_unlisted_route(const RouteEntry& entry);
-  // Removes the unlisted routes of which the phone has nothing to report.
+  // Removes the unlisted routes of which the phone has nothing to report or to expect.
   void remove_unused_routes();
 
  private:

@@ -56,6 +56,16 @@ TEST_F(RoutePlanTest, ReplacementOfALostProxyCostsTwoDatagrams) {
   EXPECT_EQ(count_datagrams(10), 30);
 }
 
+TEST_F(RoutePlanTest, FragmentOfAnEvictedRouteCausesOnlyAClose) {
+  connect_until_end_of_round();
+  proxies[0].is_lost = true;
+  listed_indexes = {3, 1, 2};
+  count_datagrams(3);
+  send_unprompted(proxies[0], {FragmentFrame{.count = 1, .content = to_byte_view("x")}});
+  EXPECT_EQ(count_datagrams(1), 3 + 1);
+  EXPECT_FALSE(can_reach_phone(proxies[0]));
+}
+
 TEST_F(RoutePlanTest, OpensAThirdRouteOnlyWhenItIsAdmitted) {
   admitted_route_count = 2;
   connect_until_end_of_round();
