@@ -145,18 +145,20 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
 bool GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                    const FragmentFrame& fragment,
                                    const GatewayNameFrame* stated_name) {
-  GatewayNameFrame name = stated_name != nullptr ? *stated_name : kDefaultName;
+  const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
   // No quorum shows that a single copy has not been overtaken by its own retransmission.
-  name.is_retransmission |= name.diversion_quorum == 1 && monitor_.is_avoided(name.gateway_id);
-  relayed.is_first_transmission = !name.is_retransmission;
+  GatewayNameFrame routing_name = name;
+  routing_name.is_retransmission |=
+      name.diversion_quorum == 1 && monitor_.is_avoided(name.gateway_id);
+  relayed.is_first_transmission = !routing_name.is_retransmission;
   if (std::ranges::count(choices, name.gateway_id, &GatewayChoice::gateway_id) !=
       std::ssize(choices)) {
     relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority,
                               name.succession};
   }
-  const FragmentRoute route = select_route(now, name, GatewayId{}, choices);
-  if (name.is_retransmission && name.diversion_quorum != 0 && route.is_returnable &&
+  const FragmentRoute route = select_route(now, routing_name, GatewayId{}, choices);
+  if (routing_name.is_retransmission && name.diversion_quorum != 0 && route.is_returnable &&
       held_fragments_.size() < kMaxHeldFragmentCount &&
       should_hold_retransmission(now, now, monitor_.get_state(route.gateway->gateway_id))) {
     TrunkMessageBuffer buffer;
@@ -228,9 +230,10 @@ void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id, Rela
   Trunk* trunk = find_trunk(route.gateway->trunk_id);
   FragmentOutcome outcome{flow_id};
   // The gateway only acknowledges or returns it.
-  const bool is_query = name.is_retransmission && route.is_diverted;
-  if (!is_query && !trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
-                                                        new_deadline - fragment.deadline)) {
+  const bool is_query = !relayed.is_first_transmission && route.is_diverted;
+  if (!is_query &&
+      !trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
+                                           std::max(new_deadline - fragment.deadline, 0us))) {
     outcome.drop_reason = DropReason::kGatewayOverload;
   } else if (!trunk->writer.send_message(
                  is_diverted ? TrunkMessage(DivertedFrame{relayed}) : relayed,

@@ -172,6 +172,17 @@ TEST_P(SlowGatewayTest, DeliversOnceAtTheSubstituteOfAMissingGatewayWhateverAPro
   for (const auto& [endpoint, deliveries] : deliveries_) ASSERT_EQ(deliveries.size(), 1);
 }
 
+// The phone's clock is ahead of the proxy's latest tick.
+TEST_P(SlowGatewayTest, RefusesNoSingleCopyForASilentGateway) {
+  pause_gateway(0, 1min);
+  advance_time(1200ms);
+  advance_time(200ms, [&] {
+    const Message message = make_message();
+    send_copy(message, 0, {make_gateway_id(1), 1, false, MessagePriority::kNewRequest});
+    ASSERT_EQ(deliveries_[message.endpoint].size(), 1);
+  });
+}
+
 TEST_P(SlowGatewayTest, AvoidsFlappingGatewayUntilItHasBeenGoodForTheHoldTime) {
   pause_gateway(0, 300ms);
   advance_time(3s);
