@@ -37,3 +37,8 @@ the fuzz target `token` covers both.
   ends all tokens whose `iat` is earlier, absent or over 5 s ahead. One from a clock that runs ahead still passes once its `iat` is past. Subtracting the largest
   skew would close that, and lock out the rightful user for a minute after each restoration.
 - **Identities have a narrower syntax than a certificate's.** An authority decides a name, but an issuer often lets users choose theirs, and a core takes `%62ob` and `bob:x` for `bob`.
+
+## Cost to a certificate's handshake
+
+`bench/handshake/measure_handshakes.py 300`, four runs beside four of 0.4.0 on the same busy CPUs: the proxy took 849, 877, 897 and 971 µs a flow, and 0.4.0 838, 847, 852
+and 900. The clients' times moved with them, so a difference under about 5% would not show. A token's own cost was not measured.
