@@ -69,6 +69,11 @@ void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteVie
 
   if (Flow* flow = flows_.find_flow(header->flow_id)) {
     receive_datagram(*flow, *header, source, datagram);
+  } else if (header->epoch == Epoch{} && source.transport == Transport::kUdp &&
+             is_link_congested()) {
+    // After an outage, a fleet sends discoveries although its routes work. Each would cost a store
+    // read and a new route.
+    count_drop(DropReason::kOverload);
   } else {
     load_flow(header->flow_id, source, datagram);
   }

@@ -106,6 +106,17 @@ TEST_F(WorkerOverloadTest, CongestedLinkCostsNoFlowAndMovesNoneToTcp) {
   EXPECT_TRUE(replies_.at(1).get_frame<PathChallengeFrame>());
 }
 
+TEST_F(WorkerOverloadTest, CongestedLinkReadsNoRecordForDiscoveryOnUdp) {
+  worker_->set_capacity({.admission = 0});
+  replace_phone("bob");
+  Bytes discovery = seal_frame(KeepaliveFrame{});
+  std::fill_n(&discovery[kDatagramFlowIdOffset + FlowId::kSize], Epoch::kSize, 0);
+  worker_->handle_datagram(now_, kSecondPath, discovery);
+  EXPECT_FALSE(is_reading_);
+  worker_->handle_datagram(now_, {kSecondPath.address, Transport::kTcp}, discovery);
+  EXPECT_TRUE(is_reading_);
+}
+
 TEST_F(WorkerOverloadTest, SilenceOfAllPhonesExtendsIdleTimeout) {
   start_worker({.keepalive = {.interval = 1s}});
   for (int count = 0; count < 500; ++count) {
