@@ -16,8 +16,8 @@ constexpr double kNeutralFraction = 1.0 / 3;
 // The base's relative change per second, for each factor of 2 from there.
 constexpr double kIntegralGain = 0.06;
 constexpr double kMinFactor = 1.0 / 256;
-// Without a queue, that change grows by this much per second: tenfold takes 0.8 s.
-constexpr double kIdleAcceleration = 7;
+// Without a queue, that change grows by this much per second: tenfold takes 0.6 s.
+constexpr double kIdleAcceleration = 12;
 constexpr double kMinBaseFraction = 0.01;
 // Phones follow a change only after a round trip or more, so the response to the queue is weak.
 constexpr double kProportionalExponent = 0.35;
