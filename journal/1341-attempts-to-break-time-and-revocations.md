@@ -17,7 +17,7 @@ The count does not reveal that every node's batch of one bucket was replaced by 
 
 - `test_control_audit.py`, 12 runs of 40 random steps on 3 or 6 stores. It kills, pauses and restarts any nodes, and erases, rolls back or flips bits in the files of one zone's stores and of all proxies and gateways.
   Commands came from two copies of the plan, with clocks 7 h off. 46 of 106 were confirmed, and none of 340 answered handshakes contradicted one. With wall clocks from 40 years behind to 300 days ahead, before and after a correction,
-  none of 745 readings of a ready store's time was off by 3 s, and no record was lost.
+  none of 745 readings of a ready store's time was off by 3 s, and no record was lost. 24 further runs passed too.
 - An import of 200,000 that is killed at six points, between restarts and commands from an older plan.
 - A correction, a new authority, two replaced disks, and then a start without the third store.
 
@@ -25,13 +25,29 @@ The count does not reveal that every node's batch of one bucket was replaced by 
 
 ## The simulator's idle phones
 
-The profile `control` left an idle phone unreachable for over 60 s in about one of 10,000 seeds. The five that were traced had three causes:
+The profile `control` left an idle phone unreachable for over 60 s in about one of 10,000 seeds. The four that were traced had three causes:
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 3 | The flow was dated 7 h ahead. After the correction, a restarted proxy expanded its creation slot wrongly, and took the ID for a forgery. A store's clock in the wrong time zone would do that to the whole fleet. | The slot is exact up to 12 h ahead instead of 2. Its 16 bits cover 36.4 h, and a flow lasts at most 24. |
+| 2 | The flow was dated 7 h ahead. After the correction, a restarted proxy expanded its creation slot wrongly, and took the ID for a forgery. A store's clock in the wrong time zone would do that to the whole fleet. | The slot is exact up to 12 h ahead instead of 2. Its 16 bits cover 36.4 h, and a flow lasts at most 24. |
 | 1 | A phone with one route followed a step back only once its replies had been behind for an interval. Rounds are 98% of an interval apart, so that took three of them, and the phone rejected every message meanwhile. | 7/8 of an interval suffices. |
 | 1 | The flow was dated 7 h behind, so the correction expired it. | None. Proxies are silent for an expired flow, and its phone waits as after a lost record. |
+
+After those fixes, **100,000 new seeds** (from 8,000,000, on d65d9153) gave no wrong answer, in 33,556 corrections, 111,107 restorations from backups, 723,730 confirmed commands and 13 million handshakes of revoked phones. Two failed, both by the third cause.
+The start a few seconds behind that [1100](1100-one-rule-for-cluster-time.md) saw once did not recur, and its cause is unchanged.
+
+## A million revocations
+
+On four cores, after the fixes above. The times are the slowest of 10 commands, or of 5 with 24 proxies.
+
+| | Import | `flow revoke` | Cut-off | Longer start | Bytes per entry |
+|---|---|---|---|---|---|
+| Identities | 6.0 s | 0.35 s | 0.35 s | 0.27 s | 49 to 51 |
+| Identities, 24 proxies | 8.1 s | 0.36 s | 0.36 s | 0.22 s | 48 to 56 |
+| Serial numbers | 8.2 s | 0.50 s | 0.54 s | 0.38 s | 87 to 92 |
+| CRL | | Reload in 1.6 s | | 1.5 s | 21 to 35 |
+
+The tag's 4 bytes cost 8 and 14, probably because batches moved up an allocator's size class.
 
 ## The rows that stay in the README
 

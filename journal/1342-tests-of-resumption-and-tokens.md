@@ -1,6 +1,6 @@
 # Resumption and token login, tested as a user
 
-A model that had written neither feature read their code, and ran real agents and proxies. This lists the first version's defects; the features' own entries have the fixes.
+A model that had written neither feature read their code, and ran real agents and proxies. This lists the first version's defects. A second run of the same tests showed each of them fixed, except the last, which it did not check.
 
 ## Resumption
 
@@ -16,7 +16,7 @@ After `key deprecate`, `retire` and `remove`, its first request took at most 0.1
 
 ## Tokens
 
-Of 35 tokens, token files and key sets, among them Keycloak's and Azure's layouts, none gave a flow without a valid signature, and no error had a token in it. Revoking a serial number left the identity's token flows alone.
+Of 32 tokens, token files and key sets, among them Keycloak's and Azure's layouts, none gave a flow without a valid signature, and no error had a token in it. Revoking a serial number left the identity's token flows alone.
 
 | Defect | How |
 |---|---|
