@@ -58,6 +58,9 @@ class FifoFairPool {
   // Releases `amount`, or everything if less is held.
   void release_oldest(std::size_t amount);
 
+  [[nodiscard]] std::size_t get_usage(IdentityHash identity) const {
+    return pool_.get_usage(identity);
+  }
   [[nodiscard]] std::size_t get_total_usage() const { return pool_.get_total_usage(); }
 
  private:

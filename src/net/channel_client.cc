@@ -112,8 +112,4 @@ std::string_view ChannelClient::get_alpn() const {
 
 MessageChannel& ChannelClient::get_channel() { return *state_->channel; }
 
-std::size_t ChannelClient::get_queued_byte_count() const {
-  return state_->channel ? state_->channel->get_queued_byte_count() : 0;
-}
-
 }  // namespace sigedge::net

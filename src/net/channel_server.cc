@@ -91,16 +91,6 @@ bool ChannelServer::send_message(ChannelId channel_id, ByteView message) {
   return entry != state_->channels.end() && entry->second.send_message(message);
 }
 
-std::size_t ChannelServer::get_queued_byte_count(ChannelId channel_id) const {
-  const auto entry = state_->channels.find(channel_id);
-  return entry != state_->channels.end() ? entry->second.get_queued_byte_count() : 0;
-}
-
-std::string_view ChannelServer::get_alpn(ChannelId channel_id) const {
-  const auto entry = state_->channels.find(channel_id);
-  return entry != state_->channels.end() ? entry->second.get_alpn() : std::string_view();
-}
-
 MessageChannel& ChannelServer::get_channel(ChannelId channel_id) {
   return state_->channels.at(channel_id);
 }

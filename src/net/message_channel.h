@@ -23,7 +23,7 @@ struct ChannelOptions {
   std::shared_ptr<const TlsContext> tls_context;
   std::vector<NodeRole> peer_roles;  // The roles that the peer may have. Must not be empty.
   std::string peer_name;             // If not empty, the name in the peer's certificate.
-  std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/2".
+  std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/3".
   // Older versions, in order of preference. The server's order decides; see get_alpn().
   std::vector<std::string> fallback_alpns;
   std::multimap<std::string, NodeRole, std::less<>>
@@ -104,10 +104,8 @@ class ChannelServer {
   ChannelServer& operator=(const ChannelServer&) = delete;
   ~ChannelServer();
 
-  // As in MessageChannel. An unknown `channel_id` yields false, 0 and an empty string.
+  // As in MessageChannel. Returns false for an unknown `channel_id`.
   bool send_message(ChannelId channel_id, ByteView message);
-  [[nodiscard]] std::size_t get_queued_byte_count(ChannelId channel_id) const;
-  [[nodiscard]] std::string_view get_alpn(ChannelId channel_id) const;
   // Requires that the channel is open.
   [[nodiscard]] MessageChannel& get_channel(ChannelId channel_id);
   // Does not invoke on_close.
@@ -142,7 +140,6 @@ class ChannelClient {
   [[nodiscard]] bool is_open() const;
   // As in MessageChannel. Each connection negotiates again.
   [[nodiscard]] std::string_view get_alpn() const;
-  [[nodiscard]] std::size_t get_queued_byte_count() const;
 
  private:
   struct State;

@@ -12,6 +12,8 @@ constexpr std::size_t kMinTrunkBacklog = std::size_t{1} << 20;
 // The share holds what a PBX sends at 500 messages/s until a silent trunk is closed.
 constexpr ShareLimits kTrunkBacklogLimits{.capacity = kMaxTrunkQueueSize - 2 * kMinTrunkBacklog,
                                           .max_share = std::size_t{2} << 20};
+// Holds the largest message.
+constexpr std::size_t kMaxShareOfSlowSocket = std::size_t{96} << 10;
 
 // A retransmitted fragment differs from its original only in extensions. A fragment that a gateway
 // has returned is relayed again without a ReturnRequest, and is no retransmission.
@@ -31,6 +33,11 @@ bool TrunkWriter::send_message(const TrunkMessage& message, std::optional<Identi
   if (identity && has_backlog()) {
     hash = hash_content(message, encoding);
     if (backlog_->hashes.contains(*hash)) return true;
+    // All frames expire alike in the queue, so a heavy user must not keep it full.
+    if (backlog_->pool.get_usage(*identity) > kMaxShareOfSlowSocket &&
+        get_load().send_delay > timing::kMaxTrunkDelay) {
+      return false;
+    }
     if (!backlog_->pool.try_acquire(*identity, encoding.size())) return false;
   }
   if (!output_->send_trunk_message(trunk_id_, encoding)) return false;

@@ -1,7 +1,6 @@
 #include "trunk/multiplexing.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/byte_io.h"
 #include "net/buffer.h"
@@ -58,8 +57,9 @@ void EnvelopeBatch::add_message(std::size_t receiver_index, ByteView message) {
   const auto add_receiver = [&](std::size_t offset) {
     entries_[offset + kMaskOffset + receiver_index / 8] |= 1 << receiver_index % 8;
   };
-  for (const std::size_t offset :
-       entry_offsets_ | std::views::reverse | std::views::take(kMergeDistance)) {
+  for (std::size_t distance = 1; distance <= std::min(entry_offsets_.size(), kMergeDistance);
+       ++distance) {
+    const std::size_t offset = entry_offsets_[entry_offsets_.size() - distance];
     ByteView entry = ByteView(entries_).subspan(offset);
     const Envelope envelope = take_entry(entry, receiver_count_).envelope;
     if ((envelope.receiver_mask >> receiver_index & 1) != 0) break;

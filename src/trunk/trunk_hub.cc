@@ -224,7 +224,11 @@ void TrunkHub::sample_connections() {
   write_interval_ = own_interval;
   std::vector<ConnectionSample> samples;
   for (auto& [id, connection] : connections_) {
-    if (!connection.shared) continue;
+    if (!connection.shared) {
+      // Without trunks, no worker would notice its silence.
+      if (now - connection.received_at > net::kCongestedHandshakeTimeout) request_close(id);
+      continue;
+    }
     samples.push_back({id, connection.peer.identity, measure_link(now, connection)});
     expired_frames_.increment(connection.queue->remove_expired(now));
     write_interval_ = std::max(write_interval_, connection.requested_interval);

@@ -6,6 +6,7 @@
 #include "protocol/flow_id.h"
 #include "protocol/renewal_proof.h"
 #include "protocol/tls_framing.h"
+#include "trunk/multiplexing.h"
 
 namespace sigedge::fuzz {
 namespace {
@@ -47,6 +48,11 @@ void test_frames(ByteView input) {
 }
 
 void test_trunk_message(ByteView input) {
+  if (const auto record = trunk::decode_channel_message(input, 20, 10)) {
+    const auto* envelope = std::get_if<trunk::Envelope>(&*record);
+    SIGEDGE_CHECK(envelope == nullptr ||
+                  (envelope->sender_index < 20 && envelope->receiver_mask >> 10 == 0));
+  }
   check_round_trip(input.first(std::min(input.size(), kMaxTrunkMessageSize)), decode_trunk_message,
                    [](const TrunkMessage& message) {
                      TrunkMessageBuffer buffer;

@@ -1,4 +1,4 @@
-"""A proxy that has lost its connection to the only gateway."""
+"""A proxy that loses its connection to the only gateway, or reaches it through a long queue."""
 
 import re
 import socket
@@ -75,7 +75,9 @@ def test_trunks_outlast_a_full_queue_of_3_s_and_reconnect_through_it(start_clust
 
     # The link carries 500 packets a second, and both directions wait in its queue.
     configure_network("ip link set lo mtu 1500")
-    configure_network("tc qdisc add dev lo root handle 1: tbf rate 1000000bps mpu 2000 burst 20000 limit 1")
+    configure_network(
+        "tc qdisc add dev lo root handle 1: tbf rate 1000000bps mpu 2000 burst 20000 limit 1"
+    )
     configure_network("tc qdisc add dev lo parent 1:1 pfifo limit 1500")
     fill_queue(600, 30)
     assert count_opened_trunks() == 1

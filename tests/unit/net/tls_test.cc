@@ -316,7 +316,7 @@ TEST_F(MessageChannelTest, NegotiatesTheFirstServerProtocolThatTheClientOffers) 
     const ChannelClient client(loop_, address_, client_options_, {});
     ASSERT_TRUE(wait_until([&] { return client.is_open(); }));
     EXPECT_EQ(client.get_alpn(), expected_alpn);
-    EXPECT_EQ(server_->get_alpn(++channel_id), expected_alpn);
+    EXPECT_EQ(server_->get_channel(++channel_id).get_alpn(), expected_alpn);
   };
   expect_protocol("test/1");
   client_options_.fallback_alpns = {"test/4", "test/2"};

@@ -167,6 +167,15 @@ TEST_F(TrunkWriterTest, LimitsOneIdentityInBacklogUntilQueueDrains) {
   EXPECT_TRUE(send_frame(1));
 }
 
+TEST_F(TrunkWriterTest, LimitsOneIdentityToOneLargeMessageWhileTheSocketIsSlow) {
+  send_delay_ = 300ms;
+  while (send_frame(1)) {
+  }
+  EXPECT_GT(queued_byte_count_, 80'000);
+  EXPECT_LT(queued_byte_count_, 100'000);
+  EXPECT_TRUE(send_frame(2));
+}
+
 TEST_F(TrunkWriterTest, OmitsRetransmissionWhileItsOriginalCrossesASlowLink) {
   link_delay_ = 1s;
   RelayedFrame relayed{.frame = frame_, .is_first_transmission = true};
