@@ -111,7 +111,7 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
     ranked.proxies.insert(ranked.proxies.begin() + (position - healths.begin()), proxy_id);
     healths.insert(position, health);
   }
-  ranked.last_resort_count = healths.end() - std::ranges::find(healths, TrunkHealth::kCongested);
+  ranked.last_resort_count = healths.end() - std::ranges::find_if(healths, has_backlog);
   return ranked;
 }
 

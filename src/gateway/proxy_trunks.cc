@@ -169,8 +169,13 @@ TrunkHealth ProxyTrunks::get_health(MonotonicTime now, ProxyId proxy_id,
   if (trunk == nullptr) return TrunkHealth::kMissing;
   const bool has_missed_ping =
       std::min(trunk->pings.get_lateness(now), now - trunk->last_heard_at) > timing::kPingInterval;
-  if (trunk->is_unresponsive || has_missed_ping) return TrunkHealth::kUnresponsive;
-  if (trunk->is_busy || trunk->writer.has_backlog()) return TrunkHealth::kCongested;
+  const bool is_unresponsive = trunk->is_unresponsive || has_missed_ping;
+  if (trunk->writer.has_backlog()) {
+    const bool is_late = trunk->writer.get_load().get_delay() > timing::kMaxRetransmissionTimeout;
+    return is_unresponsive || is_late ? TrunkHealth::kStalled : TrunkHealth::kCongested;
+  }
+  if (is_unresponsive) return TrunkHealth::kUnresponsive;
+  if (trunk->is_busy) return TrunkHealth::kCongested;
   const bool is_slow = ranking_.get_rank(static_cast<std::uint64_t>(proxy_id)) == PeerRank::kSlow;
   return is_slow ? TrunkHealth::kSlow : TrunkHealth::kResponsive;
 }
@@ -180,7 +185,7 @@ std::optional<AdmissionLevel> ProxyTrunks::get_admission_level(MonotonicTime now
   const Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return std::nullopt;
   const AdmissionLevel level = trunk->admission.get_level(now);
-  if (level.admits_all() && get_health(now, proxy_id, endpoint) == TrunkHealth::kUnresponsive) {
+  if (level.admits_all() && get_health(now, proxy_id, endpoint) >= TrunkHealth::kUnresponsive) {
     return std::nullopt;
   }
   return level;

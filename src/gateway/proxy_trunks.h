@@ -21,8 +21,13 @@ enum class TrunkHealth : std::uint8_t {
   kSlow,          // Its proxy is PeerRank::kSlow.
   kCongested,     // Its queue has a backlog, or its proxy worker is busy.
   kUnresponsive,  // It has missed a ping or a heartbeat.
+  kStalled,       // It has a backlog, and is unresponsive or later than any retransmission.
   kMissing,
 };
+
+constexpr bool has_backlog(TrunkHealth health) {
+  return health == TrunkHealth::kCongested || health == TrunkHealth::kStalled;
+}
 
 // The recent losses among the proxies that placement gives to an endpoint.
 struct RouteLosses {

@@ -234,7 +234,7 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
   // Only a backlog needs the identity, whose lookup would cost an acknowledgement a cache miss.
   std::optional<IdentityHash> identity;
   ProxyTrunks& trunks = locator_.get_trunks(peer);
-  if (trunks.get_health(now_, proxy_id, peer) == TrunkHealth::kCongested) {
+  if (has_backlog(trunks.get_health(now_, proxy_id, peer))) {
     identity = locator_.get_state(now_, peer).identity;
   }
   trunks.send_message(proxy_id, peer,

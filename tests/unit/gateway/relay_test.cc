@@ -29,6 +29,7 @@ class RelayTest : public testing::Test, public RelayOutput {
     std::size_t unknown_proxy_count = 0;  // Of the proxies that its membership view lacks.
     std::set<ProxyId> live_proxies;       // As reported by the Relay.
     std::uint64_t revocation_digest = 0;
+    Duration link_delay{};  // As the Relay measures it.
   };
   struct Phone {
     EndpointId endpoint;
@@ -185,6 +186,9 @@ class RelayTest : public testing::Test, public RelayOutput {
     return true;
   }
   void close_trunk(TrunkId trunk_id) override { proxies_[trunk_proxies_[trunk_id]].trunk_id = 0; }
+  [[nodiscard]] TrunkLoad get_trunk_load(TrunkId trunk_id) const override {
+    return {.link_delay = proxies_.at(trunk_proxies_[trunk_id]).link_delay};
+  }
   void deliver_message(const UplinkMessage& /*message*/) override { ++delivery_count_; }
   void complete_send(std::uint64_t number, SendOutcome outcome, Bytes /*message*/) override {
     completions_[number] = {outcome, now_ - submission_times_.at(number)};
@@ -319,6 +323,16 @@ TEST_F(RelayTest, KeepsBothCopiesAfterTimeoutsThatPrecedeTheFirstRoundTripSample
     proxy.is_paused = false;
     advance_time(1s);
   }
+}
+
+TEST_F(RelayTest, SendsOneCopyThroughTheShorterOfTwoLongQueues) {
+  start_proxies(2);
+  Phone& phone = add_phone("alice");
+  proxies_[phone.holders[0]].link_delay = 3s;
+  proxies_[phone.holders[0]].is_paused = true;
+  proxies_[phone.holders[1]].link_delay = 300ms;
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
+  EXPECT_EQ(relay_.get_statistics().second_copy_count, 0);
 }
 
 TEST_F(RelayTest, PrefersBusyProxyToOneThatMissedHeartbeat) {
