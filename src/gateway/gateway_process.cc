@@ -36,7 +36,7 @@ class GatewayProcess {
 
   ~GatewayProcess() {
     resolver_thread_.stop();
-    if (context_.trunk_hub) context_.trunk_hub->stop_thread();
+    if (context_.trunk_hubs) context_.trunk_hubs->stop_threads();
     for (const auto& thread : threads_) thread->stop();
   }
 
@@ -92,8 +92,10 @@ class GatewayProcess {
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       threads_.push_back(std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
     }
-    trunk::TrunkHub& hub = context_.trunk_hub.emplace(threads_.size(), threads_.front()->get_loop(),
-                                                      node_.get_metrics());
+    // Without segmentation offload, trunks take half as much CPU time as the workers.
+    trunk::TrunkHubs& hubs =
+        context_.trunk_hubs.emplace(threads_.size() / 2 + 1, threads_.size(),
+                                    threads_.front()->get_loop(), node_.get_metrics());
     node_.check_socket_buffer_size(sip_transport::kSocketBufferSize);
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
@@ -111,11 +113,11 @@ class GatewayProcess {
     workers_created_.wait();
     std::vector<net::LoopThread*> threads;
     for (const auto& thread : threads_) threads.push_back(thread.get());
-    hub.share_threads(std::move(threads));
-    hub.get_loop().post(
-        [this, &hub,
+    hubs.share_threads(std::move(threads));
+    hubs.get_hub(0).get_loop().post(
+        [this, &hubs,
          sockets = std::make_shared<std::vector<net::FileDescriptor>>(std::move(trunk_listeners))] {
-          trunk_acceptor_.emplace(hub, node_.get_tls_context(), std::move(*sockets));
+          trunk_acceptor_.emplace(hubs, node_.get_tls_context(), std::move(*sockets));
         });
     return {};
   }

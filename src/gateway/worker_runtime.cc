@@ -31,7 +31,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
       context_(context),
       worker_(net::read_monotonic_time(), make_worker_options(context, index),
               context.node.get_key_ring(), get_system_random(), context.node.get_metrics(), *this),
-      trunks_(loop, *context.trunk_hub, index, make_trunk_callbacks()),
+      trunks_(loop, *context.trunk_hubs, index, make_trunk_callbacks()),
       transport_(loop, std::move(sip_socket), context.node.get_metrics(),
                  make_transport_callbacks(),
                  {context.config.core_tls_context, context.config.core_name}),

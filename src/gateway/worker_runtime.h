@@ -11,7 +11,7 @@
 #include "gateway/hep_exporter.h"
 #include "service/node.h"
 #include "sip_transport/transport_layer.h"
-#include "trunk/trunk_hub.h"
+#include "trunk/trunk_hubs.h"
 
 namespace sigedge::gateway {
 
@@ -25,7 +25,7 @@ struct WorkerContext {
   std::uint64_t process_id = 0;
   std::uint64_t probe_secret = 0;
   control::PhoneDiagnostics diagnostics{node};
-  std::optional<trunk::TrunkHub> trunk_hub;
+  std::optional<trunk::TrunkHubs> trunk_hubs;
   std::vector<std::unique_ptr<WorkerRuntime>> workers;
 };
 

@@ -60,7 +60,7 @@ class ListenerProcess {
   }
 
   ~ListenerProcess() {
-    trunk_hub_->stop_thread();
+    trunk_hubs_->stop_threads();
     for (WorkerThread& worker : workers_) worker.thread.stop();
   }
 
@@ -77,15 +77,16 @@ class ListenerProcess {
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       workers_.emplace_back(fmt::format("worker-{}", index));
     }
-    trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop(), node_.get_metrics());
-    trunk_connector_.emplace(*trunk_hub_, node_.get_tls_context());
+    trunk_hubs_.emplace(1, workers_.size(), workers_.front().thread.get_loop(),
+                        node_.get_metrics());
+    trunk_connector_.emplace(trunk_hubs_->get_hub(0), node_.get_tls_context());
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       WorkerThread& entry = workers_[index];
       entry.thread.enable_monitoring();
       entry.thread.run_and_wait([&] {
         node_.add_worker_thread();
         entry.worker.emplace(entry.thread.get_loop(), index, config_, std::move(sockets[index]),
-                             node_, diagnostics_, *trunk_hub_);
+                             node_, diagnostics_, *trunk_hubs_);
       });
       diagnostics_.add_flow_source([&entry](const std::string& identity, auto callback) {
         entry.thread.get_loop().post(
@@ -94,7 +95,7 @@ class ListenerProcess {
     }
     std::vector<net::LoopThread*> threads;
     for (WorkerThread& entry : workers_) threads.push_back(&entry.thread);
-    trunk_hub_->share_threads(std::move(threads));
+    trunk_hubs_->share_threads(std::move(threads));
   }
 
   template <typename View>
@@ -170,7 +171,7 @@ class ListenerProcess {
   std::shared_ptr<const Revocations> revocations_;
   control::PhoneDiagnostics diagnostics_;
   std::deque<WorkerThread> workers_;
-  std::optional<trunk::TrunkHub> trunk_hub_;
+  std::optional<trunk::TrunkHubs> trunk_hubs_;
   std::optional<proxy::TrunkConnector> trunk_connector_;
   control::ControlClient control_;
   net::Timer drain_timer_;

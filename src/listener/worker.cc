@@ -19,10 +19,10 @@ RouterOptions make_router_options(const ListenerConfig& config, std::size_t work
 
 Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
                std::vector<net::FileDescriptor> sockets, service::Node& node,
-               control::PhoneDiagnostics& diagnostics, trunk::TrunkHub& trunk_hub)
+               control::PhoneDiagnostics& diagnostics, trunk::TrunkHubs& trunk_hubs)
     : node_name_(config.node.name),
       tls_context_(node.get_tls_context()),
-      trunks_(loop, trunk_hub, index, make_trunk_callbacks()),
+      trunks_(loop, trunk_hubs, index, make_trunk_callbacks()),
       server_(loop, config, std::move(sockets), router_, node.get_metrics(), diagnostics),
       router_(make_router_options(config, index), get_system_random(), node.get_metrics(), *this,
               server_),
@@ -34,7 +34,7 @@ Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& co
       tick_timer_(loop, [this] { handle_tick(); }) {
   loop.set_batch_interval(config.batch_interval);
   router_.set_view({.revocations = std::make_shared<Revocations>()});
-  tick_timer_.start_periodic(kTickInterval, trunk_hub.get_tick_origin());
+  tick_timer_.start_periodic(kTickInterval, trunk_hubs.get_tick_origin());
 }
 
 void Worker::set_view(const WorkerView& view) {

@@ -4,7 +4,7 @@
 
 #include "listener/connection_server.h"
 #include "service/node.h"
-#include "trunk/trunk_hub.h"
+#include "trunk/trunk_hubs.h"
 
 namespace sigedge::listener {
 
@@ -20,7 +20,7 @@ class Worker final : private TrunkOutput {
  public:
   Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
          std::vector<net::FileDescriptor> sockets, service::Node& node,
-         control::PhoneDiagnostics& diagnostics, trunk::TrunkHub& trunk_hub);
+         control::PhoneDiagnostics& diagnostics, trunk::TrunkHubs& trunk_hubs);
 
   // It refuses all connections until the first call.
   void set_view(const WorkerView& view);

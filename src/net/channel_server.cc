@@ -69,11 +69,15 @@ Result<std::unique_ptr<ChannelServer>> ChannelServer::listen(EventLoop& loop,
                                          std::move(callbacks));
 }
 
-ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor socket, ChannelOptions options,
-                             ChannelServerCallbacks callbacks)
+ChannelServer::ChannelServer(ChannelOptions options, ChannelServerCallbacks callbacks)
     : state_(std::make_shared<State>()) {
   state_->options = std::move(options);
   state_->callbacks = std::move(callbacks);
+}
+
+ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor socket, ChannelOptions options,
+                             ChannelServerCallbacks callbacks)
+    : ChannelServer(std::move(options), std::move(callbacks)) {
   state_->listener.emplace(
       loop, std::move(socket),
       [state = state_, &loop](FileDescriptor connection, const SocketAddress& peer) {
@@ -84,6 +88,11 @@ ChannelServer::ChannelServer(EventLoop& loop, FileDescriptor socket, ChannelOpti
 ChannelServer::~ChannelServer() {
   state_->listener.reset();
   state_->channels.clear();
+}
+
+void ChannelServer::accept_channel(EventLoop& loop, FileDescriptor socket,
+                                   const SocketAddress& peer) {
+  state_->accept_channel(loop, std::move(socket), peer);
 }
 
 bool ChannelServer::send_message(ChannelId channel_id, ByteView message) {

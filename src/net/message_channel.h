@@ -100,10 +100,14 @@ class ChannelServer {
   // Takes a socket from listen_tcp_socket().
   ChannelServer(EventLoop& loop, FileDescriptor socket, ChannelOptions options,
                 ChannelServerCallbacks callbacks);
+  // Serves only the sockets that accept_channel() gets.
+  ChannelServer(ChannelOptions options, ChannelServerCallbacks callbacks);
   ChannelServer(const ChannelServer&) = delete;
   ChannelServer& operator=(const ChannelServer&) = delete;
   ~ChannelServer();
 
+  // All calls must have the same `loop`.
+  void accept_channel(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer);
   // As in MessageChannel. Returns false for an unknown `channel_id`.
   bool send_message(ChannelId channel_id, ByteView message);
   // Requires that the channel is open.

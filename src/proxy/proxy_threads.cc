@@ -14,13 +14,13 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
-  trunk_hub_.emplace(workers_.size(), workers_.front().thread.get_loop(), node.get_metrics());
-  trunk_connector_.emplace(*trunk_hub_, node.get_tls_context());
+  trunk_hubs_.emplace(1, workers_.size(), workers_.front().thread.get_loop(), node.get_metrics());
+  trunk_connector_.emplace(trunk_hubs_->get_hub(0), node.get_tls_context());
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
     WorkerContext context{config,       node,
                           epoch,        capacity_,
-                          *trunk_hub_,  *trunk_connector_,
+                          *trunk_hubs_, *trunk_connector_,
                           diagnostics_, hint_thread_.get_loop()};
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
@@ -57,13 +57,13 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   });
   std::vector<net::LoopThread*> threads;
   for (WorkerThread& worker : workers_) threads.push_back(&worker.thread);
-  trunk_hub_->share_threads(std::move(threads));
+  trunk_hubs_->share_threads(std::move(threads));
   set_view(view);
 }
 
 ProxyThreads::~ProxyThreads() {
   handshake_thread_.stop();
-  trunk_hub_->stop_thread();
+  trunk_hubs_->stop_threads();
   for (WorkerThread& worker : workers_) worker.thread.stop();
 }
 

@@ -52,7 +52,7 @@ class ProxyThreads {
   control::PhoneDiagnostics diagnostics_;
   net::LoopThread hint_thread_{"hint-writer"};
   std::deque<WorkerThread> workers_;
-  std::optional<trunk::TrunkHub> trunk_hub_;
+  std::optional<trunk::TrunkHubs> trunk_hubs_;
   std::optional<TrunkConnector> trunk_connector_;
   net::LoopThread handshake_thread_{"handshake-io"};
   std::optional<store::StoreClient> handshake_store_;

@@ -41,7 +41,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       socket_(loop, std::move(sockets), make_socket_callbacks()),
       streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
-      trunks_(loop, context.trunk_hub, worker_index, make_trunk_callbacks()),
+      trunks_(loop, context.trunk_hubs, worker_index, make_trunk_callbacks()),
       loop_(loop),
       batch_task_(loop, [this] { finish_batch(); }),
       queue_timer_(loop, [this] { batch_task_.schedule(); }),
@@ -54,7 +54,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
   }
   SIGEDGE_CHECK(pthread_getcpuclockid(pthread_self(), &cpu_clock_) == 0);
   loop.set_batch_interval(context.config.batch_interval);
-  tick_timer_.start_periodic(Worker::kTickInterval, context.trunk_hub.get_tick_origin());
+  tick_timer_.start_periodic(Worker::kTickInterval, context.trunk_hubs.get_tick_origin());
   sample_timer_.start_periodic(CapacityController::kSampleInterval);
 }
 

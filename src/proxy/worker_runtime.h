@@ -17,6 +17,7 @@
 #include "proxy/worker_metrics.h"
 #include "service/node.h"
 #include "store/store_client.h"
+#include "trunk/trunk_hubs.h"
 
 namespace sigedge::proxy {
 
@@ -26,7 +27,7 @@ struct WorkerContext {
   service::Node& node;
   ProcessEpoch& epoch;
   CapacityMonitor& capacity;
-  trunk::TrunkHub& trunk_hub;
+  trunk::TrunkHubs& trunk_hubs;
   TrunkConnector& trunk_connector;
   control::PhoneDiagnostics& diagnostics;
   net::EventLoop& hint_writer_loop;

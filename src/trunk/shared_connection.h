@@ -9,7 +9,7 @@
 
 namespace sigedge::trunk {
 
-// Starts at 1, and is never reused by one process.
+// Not 0, and never reused by one process.
 using ConnectionId = std::uint64_t;
 
 // A worker has one trunk for each worker of the peer.

@@ -1,28 +1,35 @@
 #pragma once
 
-#include <list>
-
-#include "trunk/trunk_hub.h"
+#include "trunk/trunk_hubs.h"
 
 namespace sigedge::trunk {
 
-// Accepts a gateway's trunk connections, on the thread of its hub.
+// Accepts a gateway's trunk connections, and gives each to the hub that has the fewest. Create it
+// on the thread of the first hub.
 class TrunkAcceptor {
  public:
   // `sockets` has a listening socket for each worker. A proxy of release 0.4.0 connects to all.
-  TrunkAcceptor(TrunkHub& hub, const std::shared_ptr<const net::TlsContext>& tls_context,
+  TrunkAcceptor(TrunkHubs& hubs, const std::shared_ptr<const net::TlsContext>& tls_context,
                 std::vector<net::FileDescriptor> sockets);
 
  private:
+  // The connections of one hub to the port of one worker. It is used on that hub's thread.
   struct Port {
     std::optional<net::ChannelServer> server;
     absl::flat_hash_map<net::ChannelId, ConnectionId> connection_ids;
   };
+  struct Hub {
+    std::deque<Port> ports;
+    std::atomic<std::size_t> connection_count = 0;  // Includes those in their handshake.
+  };
 
-  net::ChannelServerCallbacks make_callbacks(Port& port, std::size_t worker_index);
+  void assign_connection(std::size_t worker_index, net::FileDescriptor socket,
+                         const SocketAddress& peer);
+  net::ChannelServerCallbacks make_callbacks(std::size_t hub_index, std::size_t worker_index);
 
-  TrunkHub& hub_;
-  std::list<Port> ports_;
+  TrunkHubs& trunk_hubs_;
+  std::vector<Hub> hubs_;
+  std::deque<net::TcpListener> listeners_;
 };
 
 }  // namespace sigedge::trunk

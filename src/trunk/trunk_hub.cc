@@ -25,28 +25,14 @@ net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> 
           .max_queued_bytes = SIZE_MAX};
 }
 
-TrunkHub::TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
+TrunkHub::TrunkHub(net::EventLoop& loop, const HubOptions& options,
                    service::MetricsRegistry& metrics)
-    : thread_(worker_count > 1 ? std::make_unique<net::LoopThread>("trunks") : nullptr),
-      loop_(thread_ ? thread_->get_loop() : first_worker_loop),
-      workers_(worker_count),
+    : loop_(loop),
+      options_(options),
+      workers_(options.worker_count),
       expired_frames_(metrics.add_counter(
           "sigedge_trunk_expired_frames_total",
-          "Frames that were dropped because they had waited too long for a trunk's socket.")) {
-  SIGEDGE_CHECK(worker_count <= kMaxWorkerCount);
-  if (thread_) thread_->enable_monitoring();
-}
-
-void TrunkHub::share_threads(std::vector<net::LoopThread*> worker_threads) {
-  if (!thread_) return;
-  worker_threads.push_back(thread_.get());
-  loop_group_.emplace(worker_threads);
-}
-
-void TrunkHub::stop_thread() {
-  loop_group_.reset();
-  if (thread_) thread_->stop();
-}
+          "Frames that were dropped because they had waited too long for a trunk's socket.")) {}
 
 std::vector<TrunkHub::ConnectionSample> TrunkHub::list_samples() const {
   const std::scoped_lock lock(samples_mutex_);
@@ -56,7 +42,7 @@ std::vector<TrunkHub::ConnectionSample> TrunkHub::list_samples() const {
 ConnectionId TrunkHub::add_connection(net::MessageChannel& channel,
                                       const net::CertificateInfo& peer, std::size_t worker_index,
                                       net::Task close_channel) {
-  const ConnectionId id = ++last_connection_id_;
+  const ConnectionId id = last_connection_id_ += options_.hub_count;
   Connection& connection =
       connections_.emplace(id, Connection{channel, std::move(close_channel), peer}).first->second;
   connection.is_shared = channel.get_alpn() == kSharedAlpn;
@@ -70,7 +56,8 @@ ConnectionId TrunkHub::add_connection(net::MessageChannel& channel,
   }
   channel.set_read_paused(is_read_paused_);
   channel.set_max_unsent_size(kMaxUnsentSize);
-  if (!sample_timer_.is_armed()) sample_timer_.start_periodic(kSampleInterval, tick_origin_);
+  if (!sample_timer_.is_armed())
+    sample_timer_.start_periodic(kSampleInterval, options_.tick_origin);
   return id;
 }
 
@@ -99,7 +86,7 @@ void TrunkHub::remove_connection(ConnectionId id) {
 }
 
 void TrunkHub::request_write() {
-  if (is_write_scheduled_.exchange(true)) return;
+  if (is_write_scheduled_ || is_write_scheduled_.exchange(true)) return;
   hand_over(loop_, [this] {
     if (!write_timer_.is_armed()) write_connections();
   });
@@ -112,7 +99,7 @@ void TrunkHub::request_close(ConnectionId id) {
 }
 
 void TrunkHub::hand_over(net::EventLoop& loop, net::Task task) const {
-  thread_ ? loop.post(std::move(task)) : task();
+  workers_.size() > 1 ? loop.post(std::move(task)) : task();
 }
 
 void TrunkHub::open_trunks(ConnectionId id, Connection& connection, std::size_t peer_worker_count) {
@@ -219,8 +206,11 @@ net::SegmentCounts TrunkHub::measure_link(MonotonicTime now, Connection& connect
 void TrunkHub::sample_connections() {
   const MonotonicTime now = net::read_monotonic_time();
   const double elapsed_s = std::max(now - std::exchange(sampled_at_, now), kSampleInterval) / 1.0s;
-  const Duration own_interval = compute_write_interval(
-      connections_.size(), static_cast<double>(std::exchange(message_count_, 0)) / 2 / elapsed_s);
+  // The other hubs are taken to have the same load.
+  const auto message_count =
+      static_cast<double>(std::exchange(message_count_, 0) * options_.hub_count);
+  const Duration own_interval = compute_write_interval(connections_.size() * options_.hub_count,
+                                                       message_count / 2 / elapsed_s);
   write_interval_ = own_interval;
   std::vector<ConnectionSample> samples;
   for (auto& [id, connection] : connections_) {

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 
-#include "net/loop_group.h"
 #include "net/message_channel.h"
 #include "service/metrics.h"
 #include "trunk/send_queue.h"
@@ -15,9 +14,15 @@ namespace sigedge::trunk {
 net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> tls_context,
                                          std::vector<net::NodeRole> peer_roles);
 
-// Reads and writes the trunk connections of a process for all its workers, so that their messages
-// share segments (journal/1200-shared-trunks.md). It has a thread of its own, unless there is only
-// one worker. Call stop_thread() and then stop the workers before destroying the objects of either.
+struct HubOptions {
+  std::size_t hub_index = 0;
+  std::size_t hub_count = 1;
+  std::size_t worker_count = 1;  // A single one has the hub's loop.
+  MonotonicTime tick_origin;
+};
+
+// Reads and writes trunk connections for all workers of a process, so that their messages share
+// segments (journal/1200-shared-trunks.md).
 class TrunkHub {
  public:
   struct ConnectionSample {
@@ -26,18 +31,11 @@ class TrunkHub {
     net::SegmentCounts counts;
   };
 
-  TrunkHub(std::size_t worker_count, net::EventLoop& first_worker_loop,
-           service::MetricsRegistry& metrics);
-
-  // Once the workers have started, lets them and the hub run in one net::LoopGroup.
-  void share_threads(std::vector<net::LoopThread*> worker_threads);
-  void stop_thread();
+  TrunkHub(net::EventLoop& loop, const HubOptions& options, service::MetricsRegistry& metrics);
 
   // These are thread-safe.
   [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
-  // Workers whose periodic timers have this phase send their heartbeats and pings together.
-  [[nodiscard]] MonotonicTime get_tick_origin() const { return tick_origin_; }
   // Of the open connections, at most 100 ms old.
   [[nodiscard]] std::vector<ConnectionSample> list_samples() const;
 
@@ -92,21 +90,19 @@ class TrunkHub {
   void sample_connections();
   void announce_interval(Connection& connection, Duration interval);
 
-  std::unique_ptr<net::LoopThread> thread_;
   net::EventLoop& loop_;
-  std::optional<net::LoopGroup> loop_group_;
+  const HubOptions options_;
   std::optional<Duration> min_batch_interval_;  // The one that `loop_` had.
-  const MonotonicTime tick_origin_ = net::read_monotonic_time();
   std::vector<Worker> workers_;
   service::Counter& expired_frames_;
   std::map<ConnectionId, Connection> connections_;
-  ConnectionId last_connection_id_ = 0;
+  ConnectionId last_connection_id_ = options_.hub_index;  // Congruent to it.
   bool is_read_paused_ = false;
 
   std::atomic<bool> is_write_scheduled_ = false;
   Duration write_interval_{};
   std::uint64_t message_count_ = 0;  // Of both directions, since the latest sample.
-  MonotonicTime sampled_at_ = tick_origin_;
+  MonotonicTime sampled_at_ = options_.tick_origin;
   mutable std::mutex samples_mutex_;
   std::vector<ConnectionSample> samples_;
 

@@ -3,20 +3,22 @@
 #include "base/byte_io.h"
 #include "base/overloaded.h"
 #include "net/buffer.h"
-#include "trunk/trunk_hub.h"
+#include "trunk/trunk_hubs.h"
 
 namespace sigedge::trunk {
 namespace {
 
-// The worker's other input and its timers get a turn after this many bytes.
-constexpr std::size_t kMaxInputPerIteration = std::size_t{256} << 10;
+// A worker that finds this much input has fallen behind.
+constexpr std::size_t kMinBacklogSize = std::size_t{256} << 10;
 
 }  // namespace
 
-WorkerTrunks::WorkerTrunks(net::EventLoop& loop, TrunkHub& hub, std::size_t worker_index,
+WorkerTrunks::WorkerTrunks(net::EventLoop& loop, TrunkHubs& hubs, std::size_t worker_index,
                            TrunkCallbacks callbacks)
-    : loop_(loop), hub_(hub), worker_index_(worker_index), callbacks_(std::move(callbacks)) {
-  hub.attach_worker(worker_index, *this);
+    : loop_(loop), hubs_(hubs), worker_index_(worker_index), callbacks_(std::move(callbacks)) {
+  for (std::size_t index = 0; index < hubs.get_hub_count(); ++index) {
+    hubs.get_hub(index).attach_worker(worker_index, *this);
+  }
 }
 
 bool WorkerTrunks::send_message(TrunkId trunk_id, ByteView message) {
@@ -38,7 +40,7 @@ void WorkerTrunks::close_trunk(TrunkId trunk_id) {
   const auto entry = connections_.find(get_connection_id(trunk_id));
   if (entry == connections_.end()) return;
   entry->second.trunks[get_peer_index(trunk_id)].is_open = false;
-  hub_.request_close(entry->first);
+  hubs_.get_connection_hub(entry->first).request_close(entry->first);
 }
 
 TrunkLoad WorkerTrunks::get_load(TrunkId trunk_id) const {
@@ -59,7 +61,7 @@ void WorkerTrunks::append_input(Bytes& input, TrunkId trunk_id, ByteView message
 
 void WorkerTrunks::post_event(Event event) {
   if (const auto* input = std::get_if<Bytes>(&event)) unread_byte_count_ += input->size();
-  hub_.hand_over(loop_, [this, event = std::move(event)]() mutable {
+  hubs_.get_hub(0).hand_over(loop_, [this, event = std::move(event)]() mutable {
     events_.push_back(std::move(event));
     event_task_.schedule();
   });
@@ -81,7 +83,7 @@ const WorkerTrunks::Connection* WorkerTrunks::find_connection(TrunkId trunk_id) 
 
 void WorkerTrunks::handle_events() {
   std::size_t byte_count = 0;
-  for (; !events_.empty() && byte_count < kMaxInputPerIteration; events_.pop_front()) {
+  for (; !events_.empty(); events_.pop_front()) {
     std::visit(Overloaded{[&](const std::shared_ptr<SharedConnection>& shared) {
                             open_connection(shared);
                           },
@@ -93,9 +95,7 @@ void WorkerTrunks::handle_events() {
                events_.front());
   }
   unread_byte_count_ -= byte_count;
-  if (events_.empty()) return;
-  loop_.report_backlog();
-  backlog_timer_.start_after(0s);
+  if (byte_count >= kMinBacklogSize) loop_.report_backlog();
 }
 
 void WorkerTrunks::open_connection(const std::shared_ptr<SharedConnection>& shared) {
@@ -140,8 +140,8 @@ void WorkerTrunks::publish_output() {
     const std::scoped_lock lock(shared.outbox_mutex);
     entry->second.batch.move_entries(shared.outbox);
   }
+  for (const ConnectionId id : written_ids_) hubs_.get_connection_hub(id).request_write();
   written_ids_.clear();
-  hub_.request_write();
 }
 
 }  // namespace sigedge::trunk

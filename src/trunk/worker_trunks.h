@@ -12,7 +12,7 @@
 
 namespace sigedge::trunk {
 
-class TrunkHub;
+class TrunkHubs;
 
 struct TrunkCallbacks {
   std::function<void(TrunkId, const net::CertificateInfo& peer)> on_open;
@@ -31,8 +31,8 @@ class WorkerTrunks {
   // An opened or closed connection, or messages from append_input().
   using Event = std::variant<std::shared_ptr<SharedConnection>, ClosedConnection, Bytes>;
 
-  // Each worker must have its object before `hub` gets a connection.
-  WorkerTrunks(net::EventLoop& loop, TrunkHub& hub, std::size_t worker_index,
+  // Each worker must have its object before any hub gets a connection.
+  WorkerTrunks(net::EventLoop& loop, TrunkHubs& hubs, std::size_t worker_index,
                TrunkCallbacks callbacks);
 
   // These are as in TrunkOutput.
@@ -43,7 +43,7 @@ class WorkerTrunks {
   // Thread-safe.
   [[nodiscard]] std::size_t get_unread_byte_count() const { return unread_byte_count_; }
 
-  // The rest is for the hub's thread.
+  // The rest is for the hubs' threads.
   static void append_input(Bytes& input, TrunkId trunk_id, ByteView message);
   void post_event(Event event);
 
@@ -69,7 +69,7 @@ class WorkerTrunks {
   void publish_output();
 
   net::EventLoop& loop_;
-  TrunkHub& hub_;
+  TrunkHubs& hubs_;
   std::size_t worker_index_;
   TrunkCallbacks callbacks_;
   absl::flat_hash_map<ConnectionId, Connection> connections_;
@@ -77,7 +77,6 @@ class WorkerTrunks {
   std::deque<Event> events_;
   std::atomic<std::size_t> unread_byte_count_ = 0;
   net::DeferredTask event_task_{loop_, [this] { handle_events(); }};
-  net::Timer backlog_timer_{loop_, [this] { event_task_.schedule(); }};
   net::DeferredTask output_task_{loop_, [this] { publish_output(); }};
 };
 

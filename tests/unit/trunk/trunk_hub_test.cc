@@ -18,8 +18,8 @@ using testing::UnorderedElementsAre;
 const SocketAddress kAnyPort = *parse_socket_address("127.0.0.1:0");
 
 struct RecordingWorker {
-  RecordingWorker(net::EventLoop& loop, TrunkHub& hub, std::size_t index)
-      : trunks(loop, hub, index,
+  RecordingWorker(net::EventLoop& loop, TrunkHubs& hubs, std::size_t index)
+      : trunks(loop, hubs, index,
                {.on_open = [this](TrunkId id, const auto&) { open_ids.insert(id); },
                 .on_message =
                     [this](TrunkId id, ByteView message) {
@@ -38,11 +38,12 @@ struct RecordingWorker {
 
 // All workers run on `loop`, and the hub on its own thread if there are several.
 struct Process {
-  Process(net::EventLoop& loop, std::size_t worker_count) : hub(worker_count, loop, metrics) {
+  Process(net::EventLoop& loop, std::size_t worker_count, std::size_t hub_count = 1)
+      : hubs(hub_count, worker_count, loop, metrics) {
     for (std::size_t index = 0; index < worker_count; ++index)
-      workers.emplace_back(loop, hub, index);
+      workers.emplace_back(loop, hubs, index);
   }
-  ~Process() { hub.stop_thread(); }
+  ~Process() { hubs.stop_threads(); }
 
   [[nodiscard]] bool has_trunks(std::size_t count) const {
     return std::ranges::all_of(
@@ -50,7 +51,8 @@ struct Process {
   }
 
   service::MetricsRegistry metrics;
-  TrunkHub hub;
+  TrunkHubs hubs;
+  TrunkHub& hub = hubs.get_hub(0);
   std::deque<RecordingWorker> workers;
   std::optional<TrunkAcceptor> acceptor;
   std::optional<proxy::TrunkConnector> connector;
@@ -70,11 +72,11 @@ class TrunkHubTest : public testing::Test {
   }
 
   void start_gateway(net::EventLoop& loop, std::size_t worker_count) {
-    gateway_.emplace(loop, worker_count);
+    gateway_.emplace(loop, worker_count, worker_count);
     gateway_->hub.get_loop().post(
         [this, sockets = std::make_shared<std::vector<net::FileDescriptor>>(
                    listen_on_ports(worker_count))] {
-          gateway_->acceptor.emplace(gateway_->hub, gateway_context_, std::move(*sockets));
+          gateway_->acceptor.emplace(gateway_->hubs, gateway_context_, std::move(*sockets));
         });
   }
 
@@ -130,6 +132,20 @@ TEST_F(TrunkHubTest, JoinsEachPairOfWorkersThroughOneConnection) {
   EXPECT_THAT(proxy_->workers[2].messages, ElementsAre(std::pair(1, "reply")));
   EXPECT_TRUE(proxy_->workers[0].messages.empty());
   EXPECT_EQ(gateway_->hub.list_samples().size(), 1);
+}
+
+TEST_F(TrunkHubTest, DividesTheConnectionsAmongTheHubs) {
+  connect_processes(1, 2);
+  Process other_proxy(loop_, 1);
+  other_proxy.connector.emplace(other_proxy.hub, proxy_context_).set_gateways(0, addresses_);
+  wait_until([&] {
+    return gateway_->has_trunks(2) && gateway_->hub.list_samples().size() == 1 &&
+           gateway_->hubs.get_hub(1).list_samples().size() == 1;
+  });
+  gateway_->workers[0].send_to_all("message");
+  wait_until([&] {
+    return proxy_->workers[0].messages.size() == 1 && other_proxy.workers[0].messages.size() == 1;
+  });
 }
 
 TEST_F(TrunkHubTest, ReopensAllTrunksAfterOneWorkerClosesOne) {
@@ -210,7 +226,7 @@ TEST_F(TrunkHubTest, ConnectsEachPairOfWorkersOnlyUntilTheGatewaySharesConnectio
   std::vector<net::FileDescriptor> sockets;
   sockets.push_back(*net::listen_tcp_socket(addresses_.begin()->first));
   gateway_.emplace(loop_, 1);
-  gateway_->acceptor.emplace(gateway_->hub, gateway_context_, std::move(sockets));
+  gateway_->acceptor.emplace(gateway_->hubs, gateway_context_, std::move(sockets));
   wait_until([&] {
     return proxy_->has_trunks(1) && gateway_->has_trunks(2) &&
            gateway_->hub.list_samples().size() == 1;
