@@ -14,7 +14,7 @@ everything meanwhile. Yet the same worker refused after a stall of 1 s, because 
 | Serve new requests first once the allowance is exceeded | The older ones are then refused seconds late |
 | **3.6 s times the idle part of the capacity, and at least 1.2 s, which falls slowly** | Chosen. A busy worker lost those bursts before too, only later |
 
-The idle part is not CPU time, which says nothing under a quota or on a shared host. It is the recent rate times the measured time per request.
+A load under 15% counts as none: at 5%, the shorter allowance refused 3% of a burst of 3 s of work. The idle part is not CPU time, which says nothing under a quota or on a shared host. It is the recent rate times the measured time per request.
 
 | 2,800 messages/s, tenfold for 2 s | Before | Now |
 |---|---|---|

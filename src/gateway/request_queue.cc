@@ -22,6 +22,8 @@ constexpr double kPushCost = 0.2;
 // At the onset of an overload, the trunks still hold requests that an earlier level has admitted.
 // Beyond twice the level's delay and this, phones are evading it with a false priority.
 constexpr Duration kMaxPhoneRequestOvershoot = 2s;
+// Below this load before a backlog, a worker has its whole burst allowance.
+constexpr double kIdleUtilization = 0.15;
 // Of the highest fraction, which is 1.3 times the mean. The core thus sends a tenth more than the
 // worker admits, and the refusals of that keep telling it the level.
 constexpr double kCoreFractionMargin = 0.85;
@@ -122,7 +124,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
                                    kPushCost * static_cast<double>(pushed_count_));
   }
   was_busy_ = !is_empty();
-  meter_.count_served(elapsed, served_count_);
+  if (!was_busy_) meter_.count_served(elapsed, served_count_);
   submitted_count_ = pushed_count_ = served_count_ = 0;
   update_controller(now, has_unread_input);
 }
@@ -194,6 +196,7 @@ void RequestQueue::forward_copies(CoreRequest& request) {
 
 void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
   unread_since_ = has_unread_input ? std::min(unread_since_, now) : kNoDeadline;
+  const double utilization = meter_.get_utilization();
   controller_.update_level(
       now,
       {.input = has_unread_input ? now - unread_since_ : 0s,
@@ -202,7 +205,7 @@ void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
        .new_calls = meter_.predict_delay(new_call_count_),
        .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size()),
        .link = link_delay_},
-      meter_.get_utilization());
+      utilization < kIdleUtilization ? 0 : utilization);
 }
 
 }  // namespace sigedge::gateway

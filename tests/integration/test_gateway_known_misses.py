@@ -1,4 +1,4 @@
-"""Variants of the small gateway scenarios in which a bound is missed. Each needs two idle cores."""
+"""Variants of gateway scenarios in which a bound is missed. Each needs two to four idle cores."""
 
 import json
 
@@ -10,9 +10,9 @@ from test_known_misses import SIGEDGE_LOAD, MissedBoundError, expect_miss
 pytestmark = pytest.mark.slow
 
 
-def run_variant(output_directory, name, replacements):
+def run_variant(output_directory, name, replacements, directory="congestion/small"):
     """Return the report of a valid run."""
-    text = (REPOSITORY_ROOT / f"scenarios/congestion/small/{name}.toml").read_text()
+    text = (REPOSITORY_ROOT / f"scenarios/{directory}/{name}.toml").read_text()
     for old_text, new_text in replacements.items():
         assert text.count(old_text) == 1, old_text
         text = text.replace(old_text, new_text)
@@ -46,6 +46,13 @@ def test_goodput_survives_an_overload_of_the_downlink(tmp_path, core_limits_requ
     }
     report = run_variant(tmp_path, "gateway-overload", replacements)
     check_violations(report, "min_delivered_per_s")
+
+
+@expect_miss("a phone that names the crashed gateway has no successor outside its routes' zones")
+def test_zone_loss_after_the_crash_of_a_zones_only_gateway_adds_no_delay(tmp_path):
+    replacements = {"gateways = 6": "gateways = 3"}
+    report = run_variant(tmp_path, "gateway-then-zone", replacements, "gateways")
+    check_violations(report, "max_takeover_p999_ms")
 
 
 def test_call_overload_leaves_no_phone_ringing(tmp_path):

@@ -26,7 +26,7 @@ REASONS_BY_SCENARIO = {
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
-    "gateways/gateway-crashes": "a diversion lacks its quorum while a phone uses a dead proxy",
+    "gateways/gateway-crashes": "a retransmission can take a dead third route twice",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "calls/core-kill": "a call can ring slightly late",
     "congestion/network-surge": "the link can need over 15 s",
