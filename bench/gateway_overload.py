@@ -14,6 +14,11 @@ from pathlib import Path
 LOADS = (1.2, 2, 3, 10)
 STEP_S = 4
 SETTLING_S = 8
+# A gateway also forwards what the proxies cannot deliver.
+DOWNLINK_COUNTERS_BY_ROLE = {
+    "gateway": "sip_messages.downlink.forwarded",
+    "proxy": "flow_sends.acknowledged",
+}
 COLORS = ("#c0392b", "#1f618d", "#1e8449")
 
 
@@ -55,16 +60,9 @@ def summarize_report(path: Path, role: str) -> dict[float, tuple[float, float, f
             if index // STEP_S % len(LOADS) == load_index and index % STEP_S != 0
         ]
         uplink, downlink = (
-            statistics.mean(
-                point["gateway"]["counters"].get(f"sip_messages.{direction}.forwarded", 0)
-                for point in selected
-            )
-            for direction in ("uplink", "downlink")
+            statistics.mean(point["gateway"]["counters"].get(name, 0) for point in selected)
+            for name in ("sip_messages.uplink.forwarded", DOWNLINK_COUNTERS_BY_ROLE[role])
         )
-        if role == "proxy":  # The gateway has also forwarded what they have not delivered.
-            downlink = -uplink + statistics.mean(
-                point["messages_sent"] - point["messages_undelivered"] for point in selected
-            )
         refusal_ms = statistics.median(point["refusal_delay_ms"]["p99"] for point in selected)
         rows[load] = (uplink + downlink, 100 * uplink / max(uplink + downlink, 1), refusal_ms)
     return rows
@@ -79,7 +77,7 @@ def write_plot(path: Path, percents_by_name: dict[str, list[float]]) -> None:
 
     elements = [
         '<polyline points="50,30 50,260 570,260" fill="none" stroke="black"/>',
-        make_label("10,18", "Goodput, in percent of that run's best"),
+        make_label("10,18", "Goodput, in percent of the best"),
         make_label("200,298", "Offered load, in multiples of the capacity"),
         *(make_label(format_point(load - 0.1, -8), load) for load in LOADS),
         *(make_label(format_point(-0.6, percent - 2), percent) for percent in (0, 50, 85, 100)),
@@ -121,9 +119,11 @@ def main() -> None:
         raise SystemExit(subprocess.run(command, check=False).returncode)
 
     percents_by_name = {}
-    for path in options.reports:
-        rows = summarize_report(path, options.role)
-        best_per_s = max(row[0] for row in rows.values())
+    tables = [summarize_report(path, options.role) for path in options.reports]
+    for path, rows in zip(options.reports, tables):
+        # Proxies that collapse at every load have no best goodput of their own.
+        compared_tables = tables if options.role == "proxy" else [rows]
+        best_per_s = max(row[0] for table in compared_tables for row in table.values())
         percents_by_name[path.stem] = [100 * row[0] / best_per_s for row in rows.values()]
         for load, (goodput_per_s, uplink_percent, refusal_ms) in rows.items():
             print(

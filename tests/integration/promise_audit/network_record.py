@@ -28,7 +28,7 @@ class Packet(NamedTuple):
     epoch: str = ""
 
     @property
-    def is_ordinary(self):
+    def is_ordinary(self) -> bool:
         return self.type == ORDINARY_UPLINK_TYPE or self.type in REQUEST_LABELS
 
 
