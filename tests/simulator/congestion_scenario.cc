@@ -108,6 +108,8 @@ void run_congestion(World& world, FaultInjector& injector) {
   }
   world.delay_checker.check_tail_delay();
   for (Capacity* capacity : capacities) *capacity = {};
+  for (Host& proxy : world.get_hosts(Role::kProxy))
+    proxy.get_process<ProxyProcess>().forget_capacity();
   world.route_checker.set_third_route_capacity(true);
 }
 

@@ -41,6 +41,7 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
       return replace_epoch();
     });
   }
+  forget_capacity();
   update_view();
   host.post_periodic_task(proxy::Worker::kTickInterval, [this] { handle_tick(); });
   if (world.parameters.profile == Profile::kCongestion) {
@@ -159,7 +160,7 @@ std::optional<Duration> ProxyProcess::check_admission(const IpAddress& source) {
   granter_.set_view({view_.key_ring, view_.route_planner, view_.revocations, epoch_});
   const proxy::ProxyLoad load{.is_worker_overloaded =
                                   !world_.random.generate_bool(static_cast<std::size_t>(
-                                      100 * capacity_controller_.get_handshake_probability())) ||
+                                      100 * capacity_controller_->get_handshake_probability())) ||
                                   std::ranges::any_of(workers_, [](WorkerThread& worker) {
                                     return worker.get_shed_level() >= proxy::ShedLevel::kHandshakes;
                                   })};
@@ -202,8 +203,8 @@ void ProxyProcess::sample_load() {
   proxy::LoadSample sample{.trunk_delay = 0s};
   for (WorkerThread& worker : workers_) worker.add_load(sample);
   for (Capacity& link : host_.link_capacities) sample.lost_segment_count += link.take_drop_count();
-  capacity_controller_.add_sample(proxy::CapacityController::kSampleInterval, sample);
-  const RouteCapacity capacity{.admission = capacity_controller_.get_capacity().admission};
+  capacity_controller_->add_sample(proxy::CapacityController::kSampleInterval, sample);
+  const RouteCapacity capacity{.admission = capacity_controller_->get_capacity().admission};
   for (WorkerThread& worker : workers_) worker.set_route_capacity(capacity);
 }
 

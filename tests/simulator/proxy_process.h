@@ -33,8 +33,13 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   bool accepts_streams() {
     return workers_.front().get_shed_level() < proxy::ShedLevel::kKeepalives;
   }
+  // A real proxy takes minutes to learn that its capacity has grown.
+  void forget_capacity() {
+    capacity_controller_.emplace(RouteCapacity::kDefaultWeight,
+                                 world_.parameters.issuer.keepalive.interval);
+  }
   bool admits_second_routes() {
-    return capacity_controller_.get_capacity().admission >= RouteCapacity::kAllSecondRoutes &&
+    return capacity_controller_->get_capacity().admission >= RouteCapacity::kAllSecondRoutes &&
            accepts_streams();
   }
   // Returns where this proxy would send a message for `phone`.
@@ -64,8 +69,7 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   bool is_drained_ = false;
   proxy::WorkerView view_;
   proxy::FlowGranter granter_;
-  proxy::CapacityController capacity_controller_{RouteCapacity::kDefaultWeight,
-                                                 world_.parameters.issuer.keepalive.interval};
+  std::optional<proxy::CapacityController> capacity_controller_;
   proxy::ProxyLifecycle lifecycle_;
   std::deque<WorkerThread> workers_;
 };
