@@ -76,16 +76,24 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
   }
   // Congestion or an outage is otherwise the likely cause, and a whole fleet is searching. A queue
   // may hold its replies, and an early attempt would only lengthen that.
-  const bool may_wait = !is_urgent_ && carrier.transport == Transport::kUdp &&
-                        std::ranges::any_of(context.routes, [](const Route& route) {
-                          return route.path.state == Path::State::kOpen;
-                        });
+  const bool is_open_and_idle =
+      !is_urgent_ && std::ranges::any_of(context.routes, [](const Route& route) {
+        return route.path.state == Path::State::kOpen;
+      });
+  const bool may_wait = is_open_and_idle && carrier.transport == Transport::kUdp;
+  // A connection repeats its latest datagram, which stands for the first step.
+  if (is_open_and_idle && !may_wait && step_number_ == 0) {
+    step_number_ = 1;
+    timeout_ = Path{}.get_probe_timeout();
+  }
   const Duration delay =
       std::min(compute_backoff(may_wait ? kQueueAllowance : timeout_, backoff_count_),
                std::max(timeout_, context.round_period / (context.has_pending_messages ? 4 : 2)));
-  // An admission check, which needs as many tokens, goes first.
+  // An admission check, which needs as many tokens, goes first. An idle flow without an open route
+  // leaves it enough by its backoff.
+  const int token_count = is_urgent_ || may_wait ? kTokensForAttempt + (is_outage ? 1 : 0) : 1;
   if (!context.is_due(attempted_at_ + delay) ||
-      !context.try_spend(Priority::kNeeded, kTokensForAttempt + (is_outage ? 1 : 0))) {
+      !context.try_spend(Priority::kNeeded, token_count)) {
     return;
   }
   const Attempt attempt = take_attempt(context, carrier);
@@ -143,7 +151,7 @@ PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carri
           carrier.ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4;
     }
     if (step.changes_transport) {
-      if (is_on_udp && !(is_urgent_ && context.may_try_tcp)) continue;
+      if (is_on_udp ? !(is_urgent_ && context.may_try_tcp) : is_early && step_number_ > 3) continue;
       attempt.carrier.transport = get_other_transport(carrier);
     }
     // A waiting message's retransmissions try the routes on UDP.

@@ -46,6 +46,23 @@ TEST(CarrierChangeTest, IdlePhoneMovesToTcpDirectlyAfterItsAdmissionCheck) {
             70s);
 }
 
+TEST(CarrierChangeTest, IdlePhoneOnTcpReconnectsSoonAfterAGapThatClosesItsConnections) {
+  FakeCluster cluster;
+  cluster.max_uplink_size = 0;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.run_until_next_round();
+  cluster.has_ipv4 = false;
+  cluster.run_for(3s);
+  for (const int index : cluster.listed_indexes) {
+    cluster.notify_stream_loss(cluster.proxies[index]);
+    cluster.run_for(750ms);
+  }
+  cluster.run_for(4s);
+  cluster.has_ipv4 = true;
+  EXPECT_LT(cluster.run_until([&] { return cluster.get_status().answering_route_count != 0; }), 5s);
+}
+
 TEST(CarrierChangeTest, BusyPhoneMovesToTcpWhenTheMtuShrinks) {
   for (Duration period = 100ms; period < 3s; period += 170ms) {
     FakeCluster cluster;
