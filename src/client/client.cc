@@ -34,9 +34,11 @@ std::size_t hash_message(ByteView message) {
   return std::hash<std::string_view>()(to_string_view(message));
 }
 
-// The keepalives of a flow that no proxy accepts are worth less than its replacement.
-Priority select_handshake_priority(Flow* flow) {
-  return flow == nullptr || flow->is_retired() || flow->get_resumption_deadline() != kNoDeadline ||
+// The keepalives of a flow that no proxy accepts are worth less than its replacement. A
+// renewal's first attempt must come before the flow expires, and its success refills the budget.
+Priority select_handshake_priority(Flow* flow, std::uint32_t failure_count) {
+  return flow == nullptr || (failure_count == 0 && flow->is_connected()) || flow->is_retired() ||
+                 flow->get_resumption_deadline() != kNoDeadline ||
                  flow->get_paths().get_search().is_admitted()
              ? Priority::kPeriodic
              : Priority::kNeeded;
@@ -373,7 +375,7 @@ void Client::start_handshake(MonotonicTime now) {
       handshake_reason_ == HandshakeReason::kRenewal) {
     failed_addresses_.clear();
   }
-  if (!budget_.try_spend(now, select_handshake_priority(flow),
+  if (!budget_.try_spend(now, select_handshake_priority(flow, handshake_failure_count_),
                          count_handshake_tokens(handshake_reason_))) {
     handshake_allowed_at_ = now;
     return;
@@ -486,7 +488,8 @@ MonotonicTime Client::get_handshake_deadline() const {
                       : std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
                                   flow->get_resumption_deadline()});
   const MonotonicTime allowed_at = std::max(handshake_allowed_at_, due_at);
-  return budget_.get_spending_time(allowed_at, select_handshake_priority(flow),
+  return budget_.get_spending_time(allowed_at,
+                                   select_handshake_priority(flow, handshake_failure_count_),
                                    count_handshake_tokens(select_handshake_reason(allowed_at)));
 }
 

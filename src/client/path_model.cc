@@ -49,8 +49,10 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     validated_at_ = now;
     if (carrier_.record_mtu_reply()) revalidate_paths(&route);
   }
-  // Its proxy has got no CLOSE, and would be used until the NAT mapping expires.
-  if (get_standing(route) == Standing::kSpare && find_frame<FragmentFrame>(frames) != nullptr) {
+  // Its proxy has got no CLOSE, and would be used until the NAT mapping expires. Closing a route
+  // resets `reply_age`, so that happens once a round at most.
+  if (get_standing(route) == Standing::kSpare && path.reply_age != 0 &&
+      find_frame<FragmentFrame>(frames) != nullptr) {
     path.state = State::kMoved;
   }
   const MonotonicTime idle_since = std::exchange(idle_since_, now);
@@ -128,7 +130,7 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
     if (!is_lost) continue;
     // A proxy that may be cut off may be wrong, but the route deserves no retry.
     path.timeout_count = path.miss_count = Path::kMissesBeforeFailure;
-    if (!route.is_planned && !is_sender_isolated) path = {};
+    if (!route.is_planned && !is_sender_isolated) path = {.reply_age = 1};
   }
 }
 

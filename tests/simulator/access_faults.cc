@@ -43,10 +43,8 @@ void FaultInjector::restart_phone() {
   if (phone.is_running() && !phone.is_paused()) {
     auto& process = phone.get_process<PhoneProcess>();
     if (random_.generate_bool(80)) process.save_flow();
-    world_.budget_checker.record_restart(phone);  // The last CLOSE needs no budget.
     if (random_.generate_bool(50)) process.close_flow();
   }
-  world_.budget_checker.record_restart(phone);
   if (random_.generate_bool(50)) world_.access_network.get_link(phone).nat.change_address();
   crash_host(phone, 0s);
 }

@@ -24,6 +24,7 @@ PhoneProcess::PhoneProcess(World& world, Host& host, bool is_clone)
       client_(options_, world.random, *this),
       timer_(host, [this] { handle_timeout(); }) {
   options_.has_tcp_fallback = !is_clone;
+  if (!is_clone) world.budget_checker.record_restart(host);
   if (!world.saved_flows[host.index].empty() && (is_clone || world.random.generate_bool(80))) {
     resume_flow();
   }

@@ -61,7 +61,9 @@ TEST_F(RoutePlanTest, FragmentOfAnEvictedRouteCausesOnlyAClose) {
   proxies[0].is_lost = true;
   listed_indexes = {3, 1, 2};
   count_datagrams(3);
-  send_unprompted(proxies[0], {FragmentFrame{.count = 1, .content = to_byte_view("x")}});
+  for (int count = 0; count < 5; ++count) {
+    send_unprompted(proxies[0], {FragmentFrame{.count = 1, .content = to_byte_view("x")}});
+  }
   EXPECT_EQ(count_datagrams(1), 3 + 1);
   EXPECT_FALSE(can_reach_phone(proxies[0]));
 }
