@@ -157,8 +157,9 @@ void PathModel::record_move(Route& moved) {
   moved.path.due = Priority::kNeeded;
   for (Route& route : routes_) {
     if (&route == &moved || route.entry.address != moved.entry.address) continue;
+    // A plan may still list it there, and must not reopen it.
     route.is_planned = false;
-    route.path = {};
+    route.path = {.timeout_count = 1, .miss_count = Path::kMissesBeforeFailure, .attempt_count = 1};
   }
 }
 
