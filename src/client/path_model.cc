@@ -110,6 +110,7 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
   // Without any planned route, nothing would time out and start a search.
   if (plan != nullptr) planned_count_ = std::max<std::uint8_t>(plan->route_count, 1);
   has_capacity_ = plan == nullptr || plan->has_capacity;
+  has_reply_capacity_ = plan == nullptr || plan->has_reply_capacity;
   needs_plan_ = false;
   const bool is_sender_isolated = Path{.offer = offer}.is_isolated();
   for (std::size_t index = 0; index < routes_.size(); ++index) {
@@ -442,7 +443,7 @@ void PathModel::serve_route(PathContext& context, Route& route) {
     // No gateway reports a proxy that only phones cannot reach, so without a third route, each one
     // has to reply.
     keepalive.is_quiet = !needs_plan_ && get_standing(route) == Standing::kWorking &&
-                         (working_count >= kRouteCount || !has_capacity_);
+                         (working_count >= kRouteCount || !has_reply_capacity_);
   } else if (path.state == State::kClosed && working_count >= required_count_) {
     keepalive.traffic_class = TrafficClass::kNewRoute;
   }

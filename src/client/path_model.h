@@ -100,7 +100,9 @@ class PathModel {
   std::uint8_t required_count_;
   std::uint8_t planned_count_ = required_count_;
   bool needs_plan_ = true;
-  bool has_capacity_ = true;  // From the latest plan.
+  // From the latest plan.
+  bool has_capacity_ = true;
+  bool has_reply_capacity_ = true;
   bool has_connected_ = false;
 
   MonotonicTime validated_at_;      // Of the latest reply to a keepalive or an MTU probe.

@@ -98,7 +98,7 @@ struct FrameBodyWriter {
   void operator()(const RoutePlanFrame& frame) const {
     writer.write_u8(frame.route_count);
     write_flag(writer, frame.has_traffic_classes);
-    write_flag(writer, frame.has_capacity);
+    writer.write_u8(frame.has_capacity ? (frame.has_reply_capacity ? 2 : 1) : 0);
     write_proxy_ids(frame.lost_ids);
   }
 };
@@ -160,7 +160,10 @@ void read_route_report(ByteReader& body, RouteReportFrame& frame) {
 void read_route_plan(ByteReader& body, RoutePlanFrame& frame) {
   frame.route_count = body.read_u8();
   frame.has_traffic_classes = read_flag(body);
-  frame.has_capacity = read_flag(body);
+  const std::uint8_t capacity = body.read_u8();
+  if (capacity > 2) body.set_failed();
+  frame.has_capacity = capacity >= 1;
+  frame.has_reply_capacity = capacity == 2;
   read_proxy_ids(body, frame.lost_ids);
 }
 

@@ -233,8 +233,9 @@ struct RoutePlanFrame {
   std::uint8_t route_count = 0;      // Of the list's first entries.
   bool has_traffic_classes = false;  // Every proxy accepts datagrams of any TrafficClass.
   ProxyIdList lost_ids;  // Of the reported and planned proxies, those that no gateway reaches.
-  // The phone's proxies can afford a second reply, and a retry when it is left with one route.
-  bool has_capacity = false;
+  bool has_capacity =
+      false;  // The phone's proxies can afford a retry when it is left with one route.
+  bool has_reply_capacity = false;  // They can also answer every keepalive of a phone with two.
 };
 
 // Downlink, beside a ResyncFrame: the proxy's address in the IP version of the phone's datagram.

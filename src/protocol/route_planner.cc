@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "crypto/hash.h"
 
@@ -34,7 +35,12 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
     if (!has_zone(open_zones, candidate.zone_index)) open_zones.push_back(candidate);
     if (candidate.is_in_share && !has_zone(kept, candidate.zone_index)) kept.push_back(candidate);
   }
-  const bool is_complete = kept.size() >= target_count;
+  // A proxy that has room for third routes keeps one outside its share until that is replaced.
+  const auto is_tolerated = [&](const Candidate& candidate) {
+    return candidate.is_in_share || candidate.admission > RouteCapacity::kAllSecondRoutes;
+  };
+  const bool is_complete =
+      std::cmp_greater_equal(std::ranges::count_if(open_zones, is_tolerated), target_count);
   const std::size_t required_count = std::min<std::size_t>(target_count, 2);
   const std::size_t open_count = std::ranges::count_if(ranked, is_open);
   std::size_t new_count = 0;
@@ -63,11 +69,9 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
   for (const bool is_preferred : {true, false}) {
     for (const Candidate& candidate : ranked) {
       if (selected.size() >= target_count) break;
-      // A proxy that has room for third routes keeps one outside its share until that is replaced.
-      const bool is_tolerated = is_open(candidate) &&
-                                candidate.admission > RouteCapacity::kAllSecondRoutes &&
-                                !has_zone(selected, candidate.zone_index);
-      if (!is_preferred && !is_tolerated && selected.size() >= required_count) continue;
+      const bool fills_zone = is_open(candidate) && is_tolerated(candidate) &&
+                              !has_zone(selected, candidate.zone_index);
+      if (!is_preferred && !fills_zone && selected.size() >= required_count) continue;
       const bool is_eligible =
           is_preferred
               ? candidate.is_in_share && !has_zone(selected, candidate.zone_index)

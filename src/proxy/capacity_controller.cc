@@ -29,10 +29,11 @@ constexpr double kMinShare = 0.25;
 constexpr double kMaxShareDecrease = 0.6;
 constexpr double kMaxShareIncrease = 0.08;
 
-// A new route's packets beyond its first keepalive, and the part of the capacity that second
-// routes get in any case.
-constexpr double kPacketsPerRoute = 2.5;
+// The part of the capacity that second routes get in any case.
 constexpr double kMinRouteUtilization = 0.01;
+// Answering every keepalive multiplies the packets by about this. Any link carries kMinProvenRate.
+constexpr double kReplyFactor = 1.5;
+constexpr double kMinProvenRate = 1000;
 constexpr double kLevelStep = 0.25;  // Per second.
 constexpr double kMinProbability = 1.0 / 16;
 constexpr double kMaxLevel =
@@ -42,7 +43,7 @@ constexpr double kMaxLevel =
 // short disturbance is soon forgotten, and a slow link is seldom tried.
 constexpr double kMemoryFactor = 100;
 constexpr double kMaxMemoryS = 3600;
-constexpr double kMaxEstimateDecay = 0.9;  // In one sample.
+constexpr double kMaxEstimateDecay = 0.8;  // In one sample.
 
 }  // namespace
 
@@ -70,15 +71,20 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
   const double steady_utilization = max_rate_ != 0 ? steady_rate_ / max_rate_ : 0;
-  const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay;
+  proven_rate_ = std::max(proven_rate_ * std::exp(-step_s / kMaxMemoryS),
+                          is_strained ? 0 : std::min(rate, rate_));
+  // If handshakes and new routes have caused the queue, refusing them drains it.
+  const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay -
+                                (steady_utilization < kLowUtilization ? kDelayPerLevel : 0s);
   const bool is_evicting = is_saturated && excess_delay > 0s;
   update_share(step_s / std::max<double>(keepalive_interval_ / 1.0s, step_s), utilization,
                steady_utilization, is_evicting);
   if (is_saturated) {
     // Refusing more gains nothing once little is being admitted.
     const bool is_opening = opening_rate > (1 - kTargetUtilization) * rate;
-    const double min_level = is_opening ? kMinProbability : 1;
+    const double min_level = is_opening && !has_queue ? kMinProbability : 1;
     level_ = level_ > 2 ? 2 : std::max(level_ - kLevelStep, std::min(level_, min_level));
+    if (keepalive_delay_ > kMaxQueueDelay) level_ = std::min(level_, 1.0);
   } else if (!is_strained) {
     level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0) : kMaxLevel;
   }
@@ -122,7 +128,9 @@ RouteCapacity CapacityController::get_capacity() const {
                                                               RouteCapacity::kUnlimitedRate);
   return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
           static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes)),
-          static_cast<std::uint16_t>(std::ceil(route_rate))};
+          static_cast<std::uint16_t>(std::ceil(route_rate)),
+          kReplyFactor * steady_rate_ < (max_rate_ != 0 ? kLowUtilization * max_rate_
+                                                        : std::max(proven_rate_, kMinProvenRate))};
 }
 
 double CapacityController::get_handshake_probability() const {

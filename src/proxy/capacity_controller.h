@@ -10,7 +10,7 @@ namespace sigedge::proxy {
 
 // What a proxy has counted since the previous sample.
 struct LoadSample {
-  std::uint64_t packet_count = 0;          // Of those that it received and handled.
+  std::uint64_t packet_count = 0;          // Received and sent, because a link may limit their sum.
   std::uint64_t opening_packet_count = 0;  // The part that handshakes and new routes caused.
   // Of the TCP segments on its trunks, in both directions.
   std::uint64_t segment_count = 0;
@@ -29,6 +29,8 @@ struct LoadSample {
 class CapacityController {
  public:
   static constexpr Duration kSampleInterval = 1s;
+  // Beyond its first keepalive: a read, a challenge, its answer and a reply.
+  static constexpr int kPacketsPerRoute = 4;
 
   CapacityController(std::uint16_t weight, Duration keepalive_interval)
       : weight_(weight), keepalive_interval_(keepalive_interval) {}
@@ -54,6 +56,7 @@ class CapacityController {
   double rate_ = 0;
   double steady_rate_ = 0;  // Without opening packets.
   double max_rate_ = 0;
+  double proven_rate_ = 0;       // The highest recent rate without a strain.
   double saturated_rate_ = 0;    // The value of `max_rate_` at the latest saturation.
   double saturated_time_s_ = 0;  // Since the capacity was last unknown.
   bool was_strained_ = false;

@@ -8,9 +8,9 @@
 namespace sigedge::proxy {
 namespace {
 
-// That a proxy receives for a handshake, with the stores' replies, and for a refused one.
-constexpr std::uint64_t kPacketsPerHandshake = 8;
-constexpr std::uint64_t kPacketsPerRefusal = 4;
+// That a proxy receives and sends for a handshake, with those of the stores, and for a refused one.
+constexpr std::uint64_t kPacketsPerHandshake = 14;
+constexpr std::uint64_t kPacketsPerRefusal = 7;
 // The part of the capacity at which refused phones return.
 constexpr double kRetryUtilization = 0.15;
 

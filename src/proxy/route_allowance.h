@@ -11,7 +11,8 @@ namespace sigedge::proxy {
 // need routes is thus limited before any of its packets is sent.
 class RouteAllowance {
  public:
-  // Each need leaves a third of the burst to the one before it.
+  // Each need leaves a third of the burst to the one before it. A move gains its phone nothing,
+  // so moves alone fill only a small part of the capacity.
   [[nodiscard]] bool try_admit_route(MonotonicTime now, std::uint16_t route_rate,
                                      std::size_t planner_count, RouteNeed need) {
     if (route_rate == RouteCapacity::kUnlimitedRate) return true;
@@ -20,13 +21,14 @@ class RouteAllowance {
     credit_ = std::min<double>(credit_ + rate * ((now - updated_at_) / 1.0s), burst);
     updated_at_ = now;
     if (credit_ < 1 + static_cast<int>(need) * burst / 3) return false;
-    credit_ -= 1;
+    credit_ -= need == RouteNeed::kMove ? kMoveCost : 1;
     return true;
   }
 
  private:
   static constexpr Duration kBurstTime = 500ms;
   static constexpr double kMinBurst = 6;
+  static constexpr double kMoveCost = 4;
 
   double credit_ = 0;
   MonotonicTime updated_at_;

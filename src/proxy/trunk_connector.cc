@@ -27,11 +27,11 @@ LoadSample TrunkConnector::sample_segments() {
     const net::SegmentCounts& previous = previous_counts[id];
     const std::uint32_t received_count = counts.received_count - previous.received_count;
     if (received_count == 0 || counts.received_count == 0) continue;
-    sample.packet_count += received_count;
     sample.trunk_delay = std::min(sample.trunk_delay.value_or(Duration::max()), counts.queue_delay);
     sample.segment_count += received_count + (counts.sent_count - previous.sent_count);
     lost_counts[gateway_name] += counts.lost_count - previous.lost_count;
   }
+  sample.packet_count = sample.segment_count;
   std::uint64_t max_lost_count = 0;
   for (const auto& [name, lost_count] : lost_counts) {
     sample.lost_segment_count += lost_count;

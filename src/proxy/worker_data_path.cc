@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kTypicalBatchSize = 64;
 constexpr int kKeepalivesPerIdleTimeout = 3;
+constexpr Duration kKeepaliveTolerance = 3s;
 // A phone repeats a keepalive after 750 ms, which includes its round trip.
 constexpr Duration kMaxKeepaliveLoadTime = 400ms;
 
@@ -368,6 +369,12 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
   }
   if (frame_type != FragmentFrame::kType) return;
   ++statistics_.downlink_fragment_count;
+  // A phone leaves an evicted route without a CLOSE, so the gateway should add another copy.
+  if (now_ - flow->datagram_limiter.get_refill_time() >
+      options_.keepalive.interval + kKeepaliveTolerance) {
+    trunks_.send_message(trunk_id,
+                         PresenceReport{.endpoint = relayed.endpoint, .is_present = true});
+  }
   ++sender_admission_.get_counts().served;
 }
 
@@ -435,6 +442,7 @@ void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
 void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {
   DatagramBuffer buffer;
   const AeadKey& key = get_traffic_keys(flow).downlink;
+  ++statistics_.sent_datagram_count;
   output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
 }
 

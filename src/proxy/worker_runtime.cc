@@ -221,13 +221,13 @@ void WorkerRuntime::sample_load() {
   LoadSample sample = context_.trunk_connector.sample_segments();
   const WorkerStatistics statistics = get_worker().get_statistics();
   const WorkerStatistics previous = std::exchange(sampled_statistics_, statistics);
-  // A new route causes a store's reply, and one datagram more than an open one. Reads that time out
-  // are no packets, so only the routes that open are counted.
   const std::uint64_t route_count =
       statistics.path_validation_count - previous.path_validation_count;
-  sample.packet_count +=
-      statistics.received_datagram_count - previous.received_datagram_count + route_count;
-  sample.opening_packet_count = 2 * route_count;
+  // A store's segments carry several reads, so one is counted for each route that opens.
+  sample.packet_count += statistics.received_datagram_count - previous.received_datagram_count +
+                         statistics.sent_datagram_count - previous.sent_datagram_count +
+                         route_count;
+  sample.opening_packet_count = CapacityController::kPacketsPerRoute * route_count;
   sample.keepalive_delay = get_worker().take_keepalive_delay();
   sample.is_worker_overloaded = shed_level_ >= ShedLevel::kHandshakes;
   context_.capacity.add_worker_sample(net::read_monotonic_time(), sample);

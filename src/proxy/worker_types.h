@@ -82,6 +82,7 @@ struct WorkerStatistics {
   bool is_serving = false;  // It has a gateway for uplink messages.
 
   std::uint64_t received_datagram_count = 0;
+  std::uint64_t sent_datagram_count = 0;
   std::uint64_t keepalive_count = 0;
   std::uint64_t uplink_fragment_count = 0;
   std::uint64_t downlink_fragment_count = 0;

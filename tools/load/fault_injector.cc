@@ -15,7 +15,7 @@ using checker::Fault;
 using checker::FaultKind;
 
 FaultInjector::FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
-                             const VirtualNetwork* network, KamailioPool* core_pool)
+                             VirtualNetwork* network, KamailioPool* core_pool)
     : FaultSource(scenario),
       scenario_(scenario),
       supervisor_(supervisor),

@@ -20,8 +20,8 @@ class FaultInjector final : public FaultSource {
  public:
   // The arguments must outlive the injector. `network` may be null if the scenario filters no
   // packets, and `core_pool` if it has no calls.
-  FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
-                const VirtualNetwork* network, KamailioPool* core_pool);
+  FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor, VirtualNetwork* network,
+                KamailioPool* core_pool);
   ~FaultInjector() override;
 
   // Copies the disks that rollback_restart restores. Call it just before time 0.
@@ -77,7 +77,7 @@ class FaultInjector final : public FaultSource {
 
   const Scenario& scenario_;
   cluster::Supervisor& supervisor_;
-  const VirtualNetwork* network_;
+  VirtualNetwork* network_;
   KamailioPool* core_pool_;
   // By filter ID and core index. Any other event of that node ends its limit.
   std::map<std::pair<std::size_t, std::size_t>, CpuLimiter> core_limiters_;

@@ -23,8 +23,8 @@ Result<> wait_for_fault_tasks(FaultInjector& injector, MonotonicTime deadline) {
 
 Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                                                cluster::Supervisor& supervisor,
-                                               const VirtualNetwork* network,
-                                               KamailioPool* core_pool, Generator& generator) {
+                                               VirtualNetwork* network, KamailioPool* core_pool,
+                                               Generator& generator) {
   MachineMonitor machine(IpAddress::from_ipv4({127, 0, 0, 1}),
                          checker::get_bin_width(scenario.duration), /*includes_generator=*/true);
   machine.set_processes(list_running_processes(supervisor));

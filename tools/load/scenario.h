@@ -74,7 +74,8 @@ struct Event {
   Direction direction = Direction::kUplink;
   UnreachableState unreachable_state = UnreachableState::kOffline;
   double rate_per_s = 0;
-  Duration queue_delay{};  // For which a limited link holds its excess before it drops any.
+  bool is_shared_limit = false;  // Both directions share `rate_per_s`.
+  Duration queue_delay{};        // For which a limited link holds its excess before it drops any.
   double factor = 1;
   double core_fraction = 0;
   Duration stopped_duration{};  // Of each phone of kResume.

@@ -165,6 +165,7 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       } else {
         event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
         event.queue_delay = 1ms * table["queue_ms"].read_integer<int>(0, 60'000, 0);
+        event.is_shared_limit = table["shared"].read_boolean(false);
       }
       [[fallthrough]];
     case Action::kOverload:

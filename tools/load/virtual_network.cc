@@ -152,7 +152,7 @@ Result<> VirtualNetwork::remove_filter(std::size_t filter_id) {
   return run_with_input("nft -f -", fmt::format("delete table ip filter{}\n", filter_id));
 }
 
-Result<> VirtualNetwork::set_queues(const Event& event, bool is_active) const {
+Result<> VirtualNetwork::set_queues(const Event& event, bool is_active) {
   // The shaper counts bytes, so it charges every packet this size, which none exceeds.
   constexpr std::uint64_t kPacketSize = 65'535;
   const auto packet_rate = static_cast<std::uint64_t>(event.rate_per_s);
@@ -169,6 +169,25 @@ Result<> VirtualNetwork::set_queues(const Event& event, bool is_active) const {
   for (const NodeId& node : event.nodes) targets.push_back(&namespaces_.at(node));
   for (const std::size_t index : event.core_indexes) targets.push_back(&core_namespaces_[index]);
   for (const NodeNamespace* target : targets) {
+    if (event.is_shared_limit) {
+      // Both directions pass through one more interface, which has the queue.
+      const std::string queue_name = fmt::format("ifb{}q", target->link_index);
+      Result<> result;
+      if (shared_limit_links_.insert(target->link_index).second) {
+        result =
+            run_with_input("ip -batch -", fmt::format("link add {} up type ifb\n", queue_name));
+        std::string commands = fmt::format("qdisc add dev veth{} clsact\n", target->link_index);
+        for (const char* direction : {"ingress", "egress"}) {
+          commands += fmt::format(
+              "filter add dev veth{} {} u32 match u32 0 0 action mirred egress redirect dev {}\n",
+              target->link_index, direction, queue_name);
+        }
+        if (result) result = run_with_input("tc -batch -", commands);
+      }
+      if (result) result = run_with_input("tc -batch -", make_commands(queue_name));
+      if (!result) return result;
+      continue;
+    }
     Result<> result =
         run_with_input("tc -batch -", make_commands(fmt::format("veth{}", target->link_index)));
     if (result) {

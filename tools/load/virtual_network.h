@@ -30,7 +30,7 @@ class VirtualNetwork {
   [[nodiscard]] Result<> add_filter(std::size_t filter_id, const Event& event) const;
   static Result<> remove_filter(std::size_t filter_id);
   // Queues the packets of a limit_packet_rate `event`. A link has the queue of its latest event.
-  [[nodiscard]] Result<> set_queues(const Event& event, bool is_active) const;
+  [[nodiscard]] Result<> set_queues(const Event& event, bool is_active);
 
  private:
   struct NodeNamespace {
@@ -50,6 +50,7 @@ class VirtualNetwork {
   std::map<NodeId, NodeNamespace> namespaces_;
   std::vector<NodeNamespace> core_namespaces_;
   std::size_t link_count_ = 0;
+  std::set<std::size_t> shared_limit_links_;
 };
 
 }  // namespace sigedge::load

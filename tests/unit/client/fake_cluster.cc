@@ -245,7 +245,7 @@ void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const Frame
   }
   if (report == nullptr) return;
   RoutePlanFrame plan{static_cast<std::uint8_t>(route_count), true};
-  plan.has_capacity = has_capacity;
+  plan.has_capacity = plan.has_reply_capacity = has_capacity;
   for (const Proxy& other : proxies) {
     if (other.is_lost) plan.lost_ids.push_back(other.id);
   }

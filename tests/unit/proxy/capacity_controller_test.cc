@@ -163,7 +163,7 @@ TEST_F(CapacityTest, ShareRecoversWithTheLink) {
   EXPECT_LT(proxies_[4].controller->get_capacity().share, RouteCapacity::kFullShare * 3 / 4);
   proxies_[4].link_rate = 2000;
   run_for(100 * kRoundS);
-  EXPECT_EQ(proxies_[4].controller->get_capacity(), RouteCapacity{});
+  EXPECT_EQ(proxies_[4].controller->get_capacity(), RouteCapacity{.has_reply_capacity = false});
 }
 
 TEST_F(CapacityTest, SecondRoutesComeFirstAndThirdOnesReturnWithTheZone) {
@@ -211,6 +211,7 @@ TEST(CapacityControllerTest, EvictsRoutesOnlyWhileKeepalivesQueue) {
     controller.add_sample(1s, {.packet_count = 10'000, .keepalive_delay = delay});
     return controller.get_capacity().admission;
   };
+  for (int second = 0; second < 10; ++second) add_sample(0s);
   EXPECT_EQ(add_sample(5s), RouteCapacity::kMaxAdmission) << "after a pause of the process";
   EXPECT_EQ(add_sample(0s), RouteCapacity::kMaxAdmission);
   add_sample(400ms);
@@ -221,22 +222,37 @@ TEST(CapacityControllerTest, EvictsRoutesOnlyWhileKeepalivesQueue) {
   EXPECT_EQ(add_sample(0s), RouteCapacity::kAllSecondRoutes);
 }
 
-TEST(CapacityControllerTest, RecurringQueuesLowerTheShareAlthoughTheLinkIsIdleBetweenThem) {
-  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
-  const auto run_for = [&](int duration_s, std::uint64_t packet_count, Duration delay) {
-    for (int second = 0; second < duration_s; ++second) {
-      controller.add_sample(1s, {.packet_count = packet_count,
-                                 .opening_packet_count = packet_count / 2,
-                                 .keepalive_delay = delay});
+TEST(CapacityControllerTest, RecurringQueuesLowerTheShareUnlessAdmissionsCauseThem) {
+  for (const std::uint64_t opening_count : {0, 4000}) {
+    CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+    const auto run_for = [&](int duration_s, std::uint64_t packet_count, Duration delay) {
+      for (int second = 0; second < duration_s; ++second) {
+        controller.add_sample(1s, {.packet_count = packet_count + opening_count,
+                                   .opening_packet_count = opening_count,
+                                   .keepalive_delay = delay});
+      }
+    };
+    for (int count = 0; count < 6; ++count) {
+      run_for(10, 5000, 0ms);
+      run_for(6, 6000, 300ms);
     }
-  };
-  for (int count = 0; count < 6; ++count) {
-    run_for(5, 10'000, 300ms);
-    run_for(10, 5000, 0ms);
+    const RouteCapacity capacity = controller.get_capacity();
+    EXPECT_EQ(capacity.share < RouteCapacity::kFullShare * 3 / 4, opening_count == 0);
+    EXPECT_EQ(capacity.admission < RouteCapacity::kAllSecondRoutes, opening_count == 0);
+    run_for(240, 3000, 0ms);
+    EXPECT_EQ(controller.get_capacity().share, RouteCapacity::kFullShare);
   }
-  EXPECT_LT(controller.get_capacity().share, RouteCapacity::kFullShare * 3 / 4);
-  run_for(180, 5000, 0ms);
-  EXPECT_EQ(controller.get_capacity().share, RouteCapacity::kFullShare);
+}
+
+TEST(CapacityControllerTest, AnswersEveryKeepaliveOnlyIfItHasCarriedThatManyPackets) {
+  CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
+  const auto has_reply_capacity_after = [&](std::uint64_t packet_count) {
+    for (int second = 0; second < 30; ++second) controller.add_sample(1s, {packet_count});
+    return controller.get_capacity().has_reply_capacity;
+  };
+  EXPECT_TRUE(has_reply_capacity_after(500));
+  EXPECT_FALSE(has_reply_capacity_after(80'000));
+  EXPECT_TRUE(has_reply_capacity_after(40'000));
 }
 
 TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesTheGreaterNeedFirst) {
