@@ -32,6 +32,12 @@ class PingMeter {
   [[nodiscard]] Duration get_delay(MonotonicTime now) const {
     return std::max(ping_.delay, get_lateness(now));
   }
+  // Returns how old the proxy's news are when they arrive. A silence counts only from the time at
+  // which a trunk without a queue would almost have timed out.
+  [[nodiscard]] Duration get_staleness(MonotonicTime now) const {
+    return std::max<Duration>(get_transit_delay(received_at_, ping_.sent_at),
+                              get_lateness(now) - 1500ms);
+  }
 
  private:
   std::optional<Duration> clock_offset_;  // The least of arrival time minus Ping::sent_at.

@@ -86,6 +86,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   placement_.reset();
   recent_placement_.reset();
   if (previous_trunk != nullptr) losses_[status.proxy_id] = {proxy.zone, now};
+  proxy.is_stale = false;
   if (was_live) report_liveness(status.proxy_id, false);
   if (proxy.is_live()) report_liveness(status.proxy_id, true);
   return true;
@@ -133,6 +134,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
   if (zone_count != 0) cluster_zone_count_ = zone_count;
   update_minority(now);
   update_ranks(now);
+  update_stale_proxies(now);
   report_demotions();
   const Duration settling_time =
       timing::compute_membership_settling_time(cluster_.keepalive_interval);
@@ -295,6 +297,27 @@ void ProxyTrunks::update_ranks(MonotonicTime now) {
   ranking_.update_ranks(now, measurements);
 }
 
+// The delay that all proxies have in common is that of the gateway's own link.
+void ProxyTrunks::update_stale_proxies(MonotonicTime now) {
+  constexpr Duration kMaxStaleness = 1s;
+  std::map<ProxyId, Duration> delays;
+  Duration common_delay = Duration::max();
+  for (const auto& [proxy_id, proxy] : proxies_) {
+    if (!proxy.is_live()) continue;
+    Duration& delay = delays[proxy_id] = Duration::max();
+    for (const Trunk* trunk : proxy.trunks_by_worker)
+      delay = std::min(delay, trunk->pings.get_staleness(now));
+    common_delay = std::min(common_delay, delay);
+  }
+  for (const auto& [proxy_id, delay] : delays) {
+    bool& is_stale = proxies_.at(proxy_id).is_stale;
+    if (is_stale == (delay - common_delay > (is_stale ? kMaxStaleness / 2 : kMaxStaleness)))
+      continue;
+    is_stale = !is_stale;
+    report_liveness(proxy_id, !is_stale);
+  }
+}
+
 // A silent proxy still counts, so that the smaller side of a partition has no majority.
 void ProxyTrunks::report_demotions() {
   struct Votes {
@@ -421,7 +444,7 @@ void ProxyTrunks::send_live_proxies(Trunk& trunk) {
   if (role_ != PeerRole::kProxy) return;
   ProxyReport report{.is_live = true};
   for (const ProxyId proxy_id : list_proxies()) {
-    if (!proxies_.at(proxy_id).is_live()) continue;
+    if (!proxies_.at(proxy_id).is_live() || proxies_.at(proxy_id).is_stale) continue;
     if (report.proxy_ids.size() == ProxyReport::kMaxProxyCount) {
       trunk.writer.send_message(report);
       report.proxy_ids.clear();

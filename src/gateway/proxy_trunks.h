@@ -161,6 +161,8 @@ class ProxyTrunks {
     [[nodiscard]] bool is_live() const;
     [[nodiscard]] bool is_responsive() const;
 
+    // Its status arrives too late to limit its routes, so it is reported as lost.
+    bool is_stale = false;
     std::string zone;
     std::optional<RouteCapacity> capacity;  // As its first worker has reported it.
     std::vector<Trunk*> trunks_by_worker;   // Null for a worker without a trunk.
@@ -177,6 +179,7 @@ class ProxyTrunks {
   [[nodiscard]] std::size_t count_responsive_zones() const;
   void update_minority(MonotonicTime now);
   void update_ranks(MonotonicTime now);
+  void update_stale_proxies(MonotonicTime now);
   void report_demotions();
   const Placement& get_recent_placement();
   void send_live_proxies(Trunk& trunk);

@@ -64,7 +64,8 @@ Placement::Candidates Placement::rank_candidates(const EndpointId& endpoint,
           .zone_index = static_cast<std::uint16_t>(zone_index),
           .rank_in_zone = 0,
           .is_in_share = (hash & 0xff) % RouteCapacity::kFullShare < capacity.share,
-          .admission = capacity.admission};
+          .admission = capacity.admission,
+          .has_reply_capacity = capacity.has_reply_capacity};
       if (ranked.size() == start + max_count_per_zone) {
         if (!is_preferred(candidate, ranked.back())) continue;
         ranked.pop_back();

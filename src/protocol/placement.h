@@ -31,6 +31,7 @@ class Placement {
     std::uint16_t rank_in_zone;
     bool is_in_share;  // The endpoint is among those that the proxy takes.
     std::int8_t admission;
+    bool has_reply_capacity;
   };
   using Candidates = absl::InlinedVector<Candidate, 32>;
 

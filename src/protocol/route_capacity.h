@@ -29,8 +29,7 @@ struct RouteCapacity {
   // the draw is under admission + 2 - n, and keeps an open one if it is under admission + 3 - n.
   std::int8_t admission = kMaxAdmission;
   std::uint16_t route_rate = kUnlimitedRate;  // New routes per second for which it has room.
-  // It could answer every keepalive. Only its own workers are told.
-  bool has_reply_capacity = true;
+  bool has_reply_capacity = true;             // It could answer every keepalive.
 
   friend bool operator==(const RouteCapacity&, const RouteCapacity&) = default;
 };

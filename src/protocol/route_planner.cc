@@ -182,6 +182,10 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, RouteRequest req
     });
   }
 
+  plan.has_reply_capacity = std::ranges::all_of(ranked, [&](const Candidate& candidate) {
+    return candidate.has_reply_capacity ||
+           !absl::c_linear_search(request.open_ids, candidate.proxy_id);
+  });
   plan.has_capacity = std::ranges::none_of(ranked, [&](const Candidate& candidate) {
     return candidate.admission < RouteCapacity::kMaxAdmission &&
            absl::c_linear_search(request.open_ids, candidate.proxy_id);

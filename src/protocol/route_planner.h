@@ -38,6 +38,7 @@ struct RoutePlan {
   // Open routes at saturated proxies, to which the phone sends nothing more, not even a CLOSE.
   absl::InlinedVector<ProxyId, kRouteCount> evicted_ids;
   bool has_capacity = false;  // Every live proxy that the phone has open admits all that it may.
+  bool has_reply_capacity = false;  // Each of them could answer every keepalive.
 };
 
 // Returns the draw of `endpoint` in its round `round_number`. Successive draws are spread evenly,

@@ -31,8 +31,9 @@ constexpr double kMaxShareIncrease = 0.08;
 
 // The part of the capacity that second routes get in any case.
 constexpr double kMinRouteUtilization = 0.01;
-// Answering every keepalive multiplies the packets by about this. Any link carries kMinProvenRate.
-constexpr double kReplyFactor = 1.5;
+// Answering every keepalive and a zone's loss multiply the packets by under this. Any link carries
+// kMinProvenRate.
+constexpr double kReplyFactor = 2;
 constexpr double kMinProvenRate = 1000;
 constexpr double kLevelStep = 0.25;  // Per second.
 constexpr double kMinProbability = 1.0 / 16;

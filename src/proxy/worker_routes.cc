@@ -68,7 +68,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   RoutePlanFrame frame{static_cast<std::uint8_t>(plan.route_count), planner.has_traffic_classes()};
   frame.has_capacity =
       plan.has_capacity && !is_link_congested() && overload_.get_level() < ShedLevel::kHandshakes;
-  frame.has_reply_capacity = frame.has_capacity && capacity_.has_reply_capacity;
+  frame.has_reply_capacity = frame.has_capacity && plan.has_reply_capacity;
   const auto planned_ids = std::span(plan.proxy_ids).first(plan.route_count);
   for (const ProxyId proxy_id : plan.evicted_ids) {
     if (std::ranges::count(planned_ids, proxy_id) == 0 &&

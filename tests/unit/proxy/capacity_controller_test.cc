@@ -250,9 +250,9 @@ TEST(CapacityControllerTest, AnswersEveryKeepaliveOnlyIfItHasCarriedThatManyPack
     for (int second = 0; second < 30; ++second) controller.add_sample(1s, {packet_count});
     return controller.get_capacity().has_reply_capacity;
   };
-  EXPECT_TRUE(has_reply_capacity_after(500));
+  EXPECT_TRUE(has_reply_capacity_after(400));
   EXPECT_FALSE(has_reply_capacity_after(80'000));
-  EXPECT_TRUE(has_reply_capacity_after(40'000));
+  EXPECT_TRUE(has_reply_capacity_after(30'000));
 }
 
 TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesTheGreaterNeedFirst) {
