@@ -198,20 +198,8 @@ RoutePlan RoutePlanner::plan_routes(const EndpointId& endpoint, RouteRequest req
     }
   };
   const Candidates lost = lost_placement_.rank_candidates(endpoint, kRouteCount);
-  if (request.is_congested) {
-    Candidates known = placement_.rank_candidates(endpoint, members_.size());
-    known.erase(std::remove_if(known.begin(), known.end(),
-                               [&](const Candidate& candidate) {
-                                 return !absl::c_linear_search(request.open_ids,
-                                                               candidate.proxy_id);
-                               }),
-                known.end());
-    if (known.size() >= 2) add_proxies(known, request.max_route_count);
-  }
-  if (plan.proxy_ids.empty()) {
-    add_proxies(select_routes(ranked, target_count, request), kRouteCount);
-    if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
-  }
+  add_proxies(select_routes(ranked, target_count, request), kRouteCount);
+  if (request.is_isolated) add_proxies(lost.empty() ? ranked : lost, plan.proxy_ids.size() + 1);
   plan.route_count = plan.proxy_ids.size();
   if (plan.route_count == kRouteCount && !request.gateway_zone.empty()) {
     auto* const last = std::ranges::find(

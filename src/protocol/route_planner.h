@@ -22,8 +22,6 @@ struct RouteRequest {
   double draw = 0;
   // The planning proxy may be cut off, so the phone should also try one that it cannot vouch for.
   bool is_isolated = false;
-  // Its link is congested, so its reports are stale, and a phone with two routes keeps them all.
-  bool is_congested = false;
   // Of the gateway that the phone will name. Messages use the first two routes, so that zone's is
   // the third, and the loss of one zone takes a copy or the gateway, never both.
   std::string_view gateway_zone;

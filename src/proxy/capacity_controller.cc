@@ -32,9 +32,9 @@ constexpr double kMaxShareIncrease = 0.08;
 // The part of the capacity that second routes get in any case.
 constexpr double kMinRouteUtilization = 0.01;
 // Answering every keepalive and a zone's loss multiply the packets by under this. Any link carries
-// kMinProvenRate.
+// kMinLinkRate.
 constexpr double kReplyFactor = 2;
-constexpr double kMinProvenRate = 1000;
+constexpr double kMinLinkRate = 1000;
 constexpr double kLevelStep = 0.25;  // Per second.
 constexpr double kMinProbability = 1.0 / 16;
 constexpr double kMaxLevel =
@@ -72,8 +72,6 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
   const double steady_utilization = max_rate_ != 0 ? steady_rate_ / max_rate_ : 0;
-  proven_rate_ = std::max(proven_rate_ * std::exp(-step_s / kMaxMemoryS),
-                          is_strained ? 0 : std::min(rate, rate_));
   // If handshakes and new routes have caused the queue, refusing them drains it.
   const Duration excess_delay = std::min(previous_delay, keepalive_delay_) - kMaxQueueDelay -
                                 (steady_utilization < kLowUtilization ? kDelayPerLevel : 0s);
@@ -130,8 +128,7 @@ RouteCapacity CapacityController::get_capacity() const {
   return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
           static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes)),
           static_cast<std::uint16_t>(std::ceil(route_rate)),
-          kReplyFactor * steady_rate_ < (max_rate_ != 0 ? kLowUtilization * max_rate_
-                                                        : std::max(proven_rate_, kMinProvenRate))};
+          kReplyFactor * steady_rate_ < std::max(kLowUtilization * max_rate_, kMinLinkRate)};
 }
 
 double CapacityController::get_handshake_probability() const {

@@ -56,7 +56,6 @@ class CapacityController {
   double rate_ = 0;
   double steady_rate_ = 0;  // Without opening packets.
   double max_rate_ = 0;
-  double proven_rate_ = 0;       // The highest recent rate without a strain.
   double saturated_rate_ = 0;    // The value of `max_rate_` at the latest saturation.
   double saturated_time_s_ = 0;  // Since the capacity was last unknown.
   bool was_strained_ = false;

@@ -40,7 +40,6 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   if (digest == 0 && !has_lost_route && !needs_policy) return;
 
   request.is_isolated = !trunks_.is_serving() || trunks_.is_minority(flow.endpoint);
-  request.is_congested = peers_.is_link_unreliable() && !is_draining_;
   request.gateway_zone = trunks_.find_zone(offered_id);
   request.draw = compute_admission_draw(
       flow.endpoint,
@@ -81,10 +80,8 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
       frame.lost_ids.push_back(proxy_id);
     }
   };
-  if (!request.is_congested) {
-    std::ranges::for_each(report->proxy_ids, add_if_lost);
-    std::ranges::for_each(planned_ids, add_if_lost);
-  }
+  std::ranges::for_each(report->proxy_ids, add_if_lost);
+  std::ranges::for_each(planned_ids, add_if_lost);
   reply.emplace_back(std::move(frame));
 }
 

@@ -244,7 +244,7 @@ TEST(CapacityControllerTest, RecurringQueuesLowerTheShareUnlessAdmissionsCauseTh
   }
 }
 
-TEST(CapacityControllerTest, AnswersEveryKeepaliveOnlyIfItHasCarriedThatManyPackets) {
+TEST(CapacityControllerTest, AnswersEveryKeepaliveOnlyIfItKnowsThatItsLinkHasRoom) {
   CapacityController controller(RouteCapacity::kDefaultWeight, 30s);
   const auto has_reply_capacity_after = [&](std::uint64_t packet_count) {
     for (int second = 0; second < 30; ++second) controller.add_sample(1s, {packet_count});
@@ -252,6 +252,8 @@ TEST(CapacityControllerTest, AnswersEveryKeepaliveOnlyIfItHasCarriedThatManyPack
   };
   EXPECT_TRUE(has_reply_capacity_after(400));
   EXPECT_FALSE(has_reply_capacity_after(80'000));
+  EXPECT_FALSE(has_reply_capacity_after(30'000));
+  for (int second = 0; second < 2; ++second) controller.add_sample(1s, {100'000, 70'000, 100, 20});
   EXPECT_TRUE(has_reply_capacity_after(30'000));
 }
 
