@@ -29,7 +29,11 @@ struct RouteCapacity {
   // the draw is under admission + 2 - n, and keeps an open one if it is under admission + 3 - n.
   std::int8_t admission = kMaxAdmission;
   std::uint16_t route_rate = kUnlimitedRate;  // New routes per second for which it has room.
-  bool has_reply_capacity = true;             // It could answer every keepalive.
+  bool is_rate_measured = false;   // Otherwise `route_rate` only bounds the growth of its load.
+  bool has_reply_capacity = true;  // It could answer every keepalive.
+
+  // A proxy that drains has no share, and lets its phones close their routes.
+  [[nodiscard]] bool is_evicting() const { return admission < kAllSecondRoutes && share != 0; }
 
   friend bool operator==(const RouteCapacity&, const RouteCapacity&) = default;
 };

@@ -55,13 +55,14 @@ void write_capacity(ByteWriter& writer, const std::optional<RouteCapacity>& valu
   writer.write_u8(capacity.share);
   writer.write_u8(static_cast<std::uint8_t>(capacity.admission));
   writer.write_u16(capacity.route_rate);
+  write_flag(writer, capacity.is_rate_measured);
   write_flag(writer, capacity.has_reply_capacity);
 }
 
 std::optional<RouteCapacity> read_capacity(ByteReader& reader) {
-  const RouteCapacity capacity{reader.read_u16(), reader.read_u8(),
-                               static_cast<std::int8_t>(reader.read_u8()), reader.read_u16(),
-                               read_flag(reader)};
+  const RouteCapacity capacity{
+      reader.read_u16(), reader.read_u8(),  static_cast<std::int8_t>(reader.read_u8()),
+      reader.read_u16(), read_flag(reader), read_flag(reader)};
   return capacity.weight != 0 ? std::optional(capacity) : std::nullopt;
 }
 
@@ -187,7 +188,7 @@ struct TrunkExtensionWriter {
     write_header(ExtensionType::kZoneCount, 2);
     writer.write_u16(status.cluster.zone_count);
     if (status.capacity) {
-      write_header(ExtensionType::kCapacity, 7);
+      write_header(ExtensionType::kCapacity, 8);
       write_capacity(writer, status.capacity);
     }
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);

@@ -192,7 +192,7 @@ struct ProxyReport {
 // Gateway to proxy: what each proxy with a trunk has published, if that has changed.
 struct CapacityReport {
   static constexpr std::uint8_t kType = 0x1f;
-  static constexpr std::size_t kMaxProxyCount = 90;
+  static constexpr std::size_t kMaxProxyCount = 80;
 
   std::vector<std::pair<ProxyId, std::optional<RouteCapacity>>> capacities;
 };

@@ -35,6 +35,7 @@ constexpr double kMinRouteUtilization = 0.01;
 // kMinLinkRate.
 constexpr double kReplyFactor = 2;
 constexpr double kMinLinkRate = 1000;
+constexpr double kUnmeasuredGrowth = 1.2;
 constexpr double kLevelStep = 0.25;  // Per second.
 constexpr double kMinProbability = 1.0 / 16;
 constexpr double kMaxLevel =
@@ -120,14 +121,17 @@ void CapacityController::update_share(double interval_count, double utilization,
 
 RouteCapacity CapacityController::get_capacity() const {
   const double admission = std::min(level_, 1.0) + std::max(std::min(level_, kMaxLevel) - 2, 0.0);
+  const double limit =
+      max_rate_ != 0 ? max_rate_ : std::max(kUnmeasuredGrowth * rate_, kMinLinkRate);
   const double spare_rate =
-      std::max(kTargetUtilization * max_rate_ - steady_rate_, kMinRouteUtilization * max_rate_);
-  const double route_rate = max_rate_ == 0 ? RouteCapacity::kUnlimitedRate
-                                           : std::min<double>(spare_rate / kPacketsPerRoute,
-                                                              RouteCapacity::kUnlimitedRate);
-  return {weight_, static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
+      std::max(kTargetUtilization * limit - steady_rate_, kMinRouteUtilization * limit);
+  const double route_rate =
+      std::min<double>(spare_rate / kPacketsPerRoute, RouteCapacity::kUnlimitedRate);
+  return {weight_,
+          static_cast<std::uint8_t>(std::lround(share_ * RouteCapacity::kFullShare)),
           static_cast<std::int8_t>(std::lround(admission * RouteCapacity::kAllSecondRoutes)),
           static_cast<std::uint16_t>(std::ceil(route_rate)),
+          max_rate_ != 0,
           kReplyFactor * steady_rate_ < std::max(kLowUtilization * max_rate_, kMinLinkRate)};
 }
 

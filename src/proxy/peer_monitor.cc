@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kLossConfirmationDelay = 250ms;
 // After a late heartbeat.
 constexpr Duration kReliabilityDelay = 8s;
+// The phones that a proxy has evicted ask for routes again in their next rounds.
+constexpr Duration kCautionTime = 90s;
 // Of a lost proxy that is no member. Phones then drop it because no plan lists it.
 constexpr Duration kPeerLifetime = 10min;
 
@@ -71,6 +73,10 @@ void PeerMonitor::update_peers(MonotonicTime now) {
              entry.second.heard_at >= now - timing::kMaxHeartbeatGap;
     });
   }
+  if (std::ranges::any_of(capacities_,
+                          [](const auto& entry) { return entry.second.is_evicting(); })) {
+    cautious_until_ = now + kCautionTime;
+  }
   const bool has_complete_report = std::ranges::any_of(
       reporters_, [&](const auto& entry) { return entry.second.complete_at <= now; });
   std::set<ProxyId> lost_ids;
@@ -95,11 +101,19 @@ void PeerMonitor::update_peers(MonotonicTime now) {
 
 bool PeerMonitor::try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
                                   RouteNeed need) {
-  const auto capacity = capacities_.find(proxy_id);
-  if (capacity == capacities_.end()) return true;
+  const auto get_capacity = [&](ProxyId id) {
+    const auto entry = capacities_.find(id);
+    return entry != capacities_.end() ? entry->second : RouteCapacity{};
+  };
+  const RouteCapacity capacity = get_capacity(proxy_id);
+  const RouteCapacity own_capacity = get_capacity(own_id_);
+  if (!capacity.is_rate_measured && now >= cautious_until_) return true;
+  const std::uint16_t route_rate = own_capacity.is_evicting()
+                                       ? std::min(capacity.route_rate, own_capacity.route_rate)
+                                       : capacity.route_rate;
   const std::size_t live_count = membership_->get_proxy_count() - count_lost_members();
-  return peers_[proxy_id].allowance.try_admit_route(now, capacity->second.route_rate,
-                                                    live_count * worker_count, need);
+  return peers_[proxy_id].allowance.try_admit_route(now, route_rate, live_count * worker_count,
+                                                    need);
 }
 
 std::optional<ProxyId> PeerMonitor::find_proxy(ProxyTag tag) const {

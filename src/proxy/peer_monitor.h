@@ -30,6 +30,8 @@ class PeerMonitor {
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
   void update_peers(MonotonicTime now);
+  // A rate that is not measured applies only while some proxy sheds its phones. If this proxy's
+  // link is congested, its reports are late, so it takes no other to have more room than itself.
   // Takes every live proxy to have `worker_count` workers that plan routes.
   bool try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
                        RouteNeed need);
@@ -63,6 +65,7 @@ class PeerMonitor {
   std::map<ProxyId, RouteCapacity> capacities_;
   std::set<ProxyId> lost_ids_;
   std::shared_ptr<const RoutePlanner> route_planner_;
+  MonotonicTime cautious_until_;  // Some proxy was saturated recently.
   bool is_planner_outdated_ = true;
   bool is_link_unreliable_ = false;
 };

@@ -22,6 +22,13 @@ constexpr int kRoundS = 30;
 // Of one proxy's trunks and messages.
 constexpr double kOtherPacketRate = 280;
 
+void expect_no_limit(const CapacityController& controller) {
+  const RouteCapacity capacity = controller.get_capacity();
+  EXPECT_EQ(capacity.share, RouteCapacity::kFullShare);
+  EXPECT_EQ(capacity.admission, RouteCapacity::kMaxAdmission);
+  EXPECT_FALSE(capacity.is_rate_measured);
+}
+
 class CapacityTest : public testing::Test {
  protected:
   struct Proxy {
@@ -109,8 +116,10 @@ class CapacityTest : public testing::Test {
                          .draw = compute_admission_draw(phone.endpoint, time_s_ / kRoundS),
                          .try_admit_route = [&](ProxyId proxy_id, RouteNeed need) {
                            Proxy& proxy = *std::ranges::find(proxies_, proxy_id, &Proxy::id);
-                           return proxy.allowance.try_admit_route(
-                               now_, proxy.controller->get_capacity().route_rate, 1, need);
+                           const RouteCapacity capacity = proxy.controller->get_capacity();
+                           return !capacity.is_rate_measured ||
+                                  proxy.allowance.try_admit_route(now_, capacity.route_rate, 1,
+                                                                  need);
                          }});
     phone.routes.clear();
     for (const ProxyId proxy_id : std::span(plan.proxy_ids).first(plan.route_count)) {
@@ -163,7 +172,7 @@ TEST_F(CapacityTest, ShareRecoversWithTheLink) {
   EXPECT_LT(proxies_[4].controller->get_capacity().share, RouteCapacity::kFullShare * 3 / 4);
   proxies_[4].link_rate = 2000;
   run_for(100 * kRoundS);
-  EXPECT_EQ(proxies_[4].controller->get_capacity(), RouteCapacity{.has_reply_capacity = false});
+  expect_no_limit(*proxies_[4].controller);
 }
 
 TEST_F(CapacityTest, SecondRoutesComeFirstAndThirdOnesReturnWithTheZone) {
@@ -192,7 +201,7 @@ TEST(CapacityControllerTest, IgnoresOneSecondOfLossAndTheLossOfAnIdleProxy) {
     controller.add_sample(1s,
                           {.packet_count = 100, .segment_count = 100, .lost_segment_count = 50});
   }
-  EXPECT_EQ(controller.get_capacity(), RouteCapacity{});
+  expect_no_limit(controller);
 }
 
 TEST(CapacityControllerTest, TakesALongQueueWithoutLossForSaturation) {
