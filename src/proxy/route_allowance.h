@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/time.h"
 #include "protocol/route_capacity.h"
@@ -21,14 +22,14 @@ class RouteAllowance {
     credit_ = std::min<double>(credit_ + rate * ((now - updated_at_) / 1.0s), burst);
     updated_at_ = now;
     if (credit_ < 1 + static_cast<int>(need) * burst / 3) return false;
-    credit_ -= need == RouteNeed::kMove ? kMoveCost : 1;
+    credit_ -= kCosts[static_cast<std::size_t>(need)];
     return true;
   }
 
  private:
   static constexpr Duration kBurstTime = 500ms;
   static constexpr double kMinBurst = 6;
-  static constexpr double kMoveCost = 4;
+  static constexpr std::array kCosts{1.0, 1.25, 4.0};  // By RouteNeed.
 
   double credit_ = 0;
   MonotonicTime updated_at_;

@@ -277,12 +277,14 @@ TEST(RouteAllowanceTest, LimitsEachPlannerToItsPartAndServesTheGreaterNeedFirst)
     }
     return counts;
   };
-  for (const auto& [lower_count, higher_count] :
-       {count_admitted(MonotonicTime(1h), RouteNeed::kThird, RouteNeed::kSecond),
-        count_admitted(MonotonicTime(2h), RouteNeed::kMove, RouteNeed::kThird)}) {
-    EXPECT_LT(lower_count, 25);
-    EXPECT_NEAR(higher_count, 5000, 25);
-  }
+  const auto [third_count, second_count] =
+      count_admitted(MonotonicTime(1h), RouteNeed::kThird, RouteNeed::kSecond);
+  EXPECT_LT(third_count, 25);
+  EXPECT_NEAR(second_count, 5000, 25);
+  const auto [move_count, later_third_count] =
+      count_admitted(MonotonicTime(2h), RouteNeed::kMove, RouteNeed::kThird);
+  EXPECT_LT(move_count, 25);
+  EXPECT_NEAR(later_third_count, 4000, 25);
 }
 
 TEST(CapacityControllerTest, HandshakeStormClosesThirdRoutesThenHandshakesAndKeepsTheShare) {
