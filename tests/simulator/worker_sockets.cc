@@ -76,10 +76,13 @@ void WorkerSockets::read_queues() {
   while (has_work() && capacity_.get_wait_time(now) == 0s) {
     Socket& socket = sockets_.at(select_queue_to_read(turn_number_++));
     if (socket.packets.empty() && queued_count_ > 0) continue;
-    serve_requests();
-    if (socket.packets.empty()) continue;
+    if (socket.packets.empty()) {
+      serve_requests();
+      continue;
+    }
     const Packet packet = std::move(socket.packets.front());
     socket.packets.pop_front();
+    serve_requests();  // As in proxy::WorkerRuntime, a packet that has been read is no backlog.
     ++socket.read_count;
     --queued_count_;
     capacity_.add_packet(now);
