@@ -154,7 +154,9 @@ absl::InlinedVector<ProxyId, kRouteCount> RoutePlanner::select_evictions(
   absl::InlinedVector<ProxyId, kRouteCount> evicted_ids;
   for (std::size_t index = 1; index < routes.size(); ++index) {
     const auto [admission, proxy_id] = routes[index];
-    if (request.draw >= admission + (index == 1 ? 1 : 0)) evicted_ids.push_back(proxy_id);
+    // Without a third zone, no third route gives way first.
+    const double margin = index > 1 ? 0 : live_placement_.get_zone_count() < kRouteCount ? 0.5 : 1;
+    if (request.draw >= admission + margin) evicted_ids.push_back(proxy_id);
   }
   return evicted_ids;
 }

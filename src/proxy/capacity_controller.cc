@@ -18,6 +18,8 @@ constexpr Duration kDelayPerLevel = 600ms;
 
 // The utilization to which admission fills the capacity.
 constexpr double kTargetUtilization = 0.95;
+// That of a link that queues: near its limit, delays cause retransmissions, which fill it.
+constexpr double kQueueTargetUtilization = 0.85;
 // The share rises below the first. The other two concern open routes alone: no third route is
 // admitted above the second, and the share falls above the last.
 constexpr double kLowUtilization = 0.8;
@@ -69,6 +71,7 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   const double step_s = std::min(elapsed_s, 2.0);
   // The link may have been idle in the part of a sample after its queue drained.
   if (is_saturated) max_rate_ = std::max({rate_, rate, kMaxEstimateDecay * max_rate_});
+  if (is_saturated) has_long_queue_ = has_queue;
   update_estimate(step_s, is_saturated);
 
   const double utilization = max_rate_ != 0 ? rate_ / max_rate_ : 0;
@@ -123,8 +126,9 @@ RouteCapacity CapacityController::get_capacity() const {
   const double admission = std::min(level_, 1.0) + std::max(std::min(level_, kMaxLevel) - 2, 0.0);
   const double limit =
       max_rate_ != 0 ? max_rate_ : std::max(kUnmeasuredGrowth * rate_, kMinLinkRate);
-  const double spare_rate =
-      std::max(kTargetUtilization * limit - steady_rate_, kMinRouteUtilization * limit);
+  const double spare_rate = std::max(
+      (has_long_queue_ ? kQueueTargetUtilization : kTargetUtilization) * limit - steady_rate_,
+      kMinRouteUtilization * limit);
   const double route_rate =
       std::min<double>(spare_rate / kPacketsPerRoute, RouteCapacity::kUnlimitedRate);
   return {weight_,

@@ -169,7 +169,8 @@ class Worker {
   void finish_liveness_checks();
 
   // worker_routes.cc: plans, and unprompted datagrams.
-  void add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
+  // Returns false if the keepalive should get no reply.
+  bool add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
                          GatewayId offered_id, FrameList& reply);
   void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);

@@ -258,8 +258,11 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
   const bool is_quiet = status != nullptr && status->is_quiet;
   const GatewayOfferFrame offer =
       is_quiet ? GatewayOfferFrame{} : trunks_.make_offer(flow.endpoint);
-  if (flow.is_validated_path(source)) {
-    add_route_updates(flow, frames, is_new_path, offer.gateway_ids.front(), reply);
+  const std::uint32_t timestamp = find_frame<KeepaliveFrame>(frames)->timestamp;
+  keepalive_delays_.add_keepalive(now_, flow.id, timestamp, is_quiet);
+  if (flow.is_validated_path(source) &&
+      !add_route_updates(flow, frames, is_new_path, offer.gateway_ids.front(), reply)) {
+    return;
   }
   const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
   if (flow.key_state == KeyState::kSuperseded && overload_.get_level() == ShedLevel::kNothing &&
@@ -268,8 +271,6 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
           worker_count)) {
     reply.emplace_back(RenewFrame{});
   }
-  const std::uint32_t timestamp = find_frame<KeepaliveFrame>(frames)->timestamp;
-  keepalive_delays_.add_keepalive(now_, flow.id, timestamp, is_quiet);
   if (is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
 
   reply.emplace_back(KeepaliveReplyFrame{timestamp, cluster_time_, is_checked_path(flow, source)});

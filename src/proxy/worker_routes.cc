@@ -15,7 +15,7 @@ constexpr Duration kRenewalNoticeDelay = 1ms;
 
 }  // namespace
 
-void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
+bool Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
                                GatewayId offered_id, FrameList& reply) {
   const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->list_digest;
   const auto* report = find_frame<RouteReportFrame>(frames);
@@ -37,7 +37,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   }
   const bool needs_policy = find_frame<KeepalivePolicyFrame>(frames) != nullptr;
   if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
-  if (digest == 0 && !has_lost_route && !needs_policy) return;
+  if (digest == 0 && !has_lost_route && !needs_policy) return true;
 
   request.is_isolated = !trunks_.is_serving() || trunks_.is_minority(flow.endpoint);
   request.gateway_zone = trunks_.find_zone(offered_id);
@@ -53,6 +53,11 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   };
   const RoutePlanner& planner = *get_route_planner();
   const RoutePlan plan = planner.plan_routes(flow.endpoint, request);
+  // Behind so long a queue the phone has asked its next route, which evicts this one too.
+  if (capacity_.admission == -RouteCapacity::kAllSecondRoutes && report != nullptr &&
+      std::ranges::count(plan.evicted_ids, proxy_id_) != 0) {
+    return false;
+  }
   const bool is_ipv4 = flow.path.address.ip.is_ipv4();
   const bool needs_routes =
       has_lost_route || (digest != 0 && digest != planner.compute_digest(plan, is_ipv4));
@@ -63,7 +68,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
     reply.emplace_back(AlternateRoutesFrame{planner.make_route_list(plan, !is_ipv4)});
   }
-  if (report == nullptr) return;
+  if (report == nullptr) return true;
   RoutePlanFrame frame{static_cast<std::uint8_t>(plan.route_count), planner.has_traffic_classes()};
   frame.has_capacity =
       plan.has_capacity && !is_link_congested() && overload_.get_level() < ShedLevel::kHandshakes;
@@ -83,6 +88,7 @@ void Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   std::ranges::for_each(report->proxy_ids, add_if_lost);
   std::ranges::for_each(planned_ids, add_if_lost);
   reply.emplace_back(std::move(frame));
+  return true;
 }
 
 void Worker::send_notices() {

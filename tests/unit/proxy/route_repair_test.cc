@@ -43,6 +43,29 @@ TEST(PeerMonitorTest, LinkIsUnreliableOnceEveryTrunkHasBeenLate) {
   EXPECT_TRUE(monitor.is_link_unreliable());
 }
 
+TEST(PeerMonitorTest, LimitsRoutesAtAnUnmeasuredProxyOnlyWhileAnotherEvicts) {
+  PeerMonitor monitor(get_proxy_id(0));
+  monitor.set_membership(make_membership(3));
+  monitor.set_capacity(get_proxy_id(1), RouteCapacity{.route_rate = 300});
+  MonotonicTime now(1h);
+  const auto measure_admitted_rate = [&] {
+    int count = 0;
+    for (const MonotonicTime end = now + 100s; now < end; now += 1ms) {
+      monitor.update_peers(now);
+      count += monitor.try_admit_route(now, get_proxy_id(1), 1, RouteNeed::kSecond) ? 1 : 0;
+    }
+    return count / 100;
+  };
+  EXPECT_EQ(measure_admitted_rate(), 1000);
+  monitor.set_capacity(get_proxy_id(2), RouteCapacity{.admission = 0});
+  EXPECT_EQ(measure_admitted_rate(), 100);
+  monitor.set_capacity(get_proxy_id(0), RouteCapacity{.admission = 0, .route_rate = 30});
+  EXPECT_EQ(measure_admitted_rate(), 10) << "the planner's own link is congested";
+  for (const int index : {0, 2}) monitor.set_capacity(get_proxy_id(index), RouteCapacity{});
+  measure_admitted_rate();
+  EXPECT_EQ(measure_admitted_rate(), 1000);
+}
+
 // The worker belongs to the phone's first proxy of nine.
 class RouteRepairTest : public WorkerTest {
  protected:
@@ -177,6 +200,34 @@ TEST_F(RouteRepairTest, AlertsAPhoneWithoutReportsInRepliesEvenToQuietKeepalives
   EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
   EXPECT_THAT(list_proxy_ids(replies_[0].get_frame<RoutesFrame>().value().routes),
               Not(Contains(routes_[1])));
+}
+
+TEST_F(RouteRepairTest, ProxyBehindALongQueueAnswersOnlyPhonesThatNeedIt) {
+  report_proxies(true, all_proxies_);
+  worker_->set_capacity({.admission = -RouteCapacity::kAllSecondRoutes});
+  advance_time(50ms);
+  for (const std::uint8_t open_count : {1, 2}) {
+    replies_.clear();
+    send_from_phone(seal_frames(
+        {KeepaliveFrame{.list_digest = 1},
+         RouteReportFrame{.open_count = open_count,
+                          .proxy_ids = {routes_.begin(), routes_.begin() + open_count}}}));
+    EXPECT_EQ(replies_.size(), open_count == 1 ? 1 : 0);
+  }
+}
+
+TEST_F(RouteRepairTest, ForwardsToAnOverdueFlowAndAsksForAnotherCopy) {
+  PlaintextBuffer buffer;
+  ByteWriter frame(buffer);
+  const Bytes payload(1);
+  write_frame(frame, FragmentFrame{.message_id = {.number = 1}, .count = 1, .content = payload});
+  for (const std::size_t report_count : {0, 1}) {
+    advance_time(20s);
+    replies_.clear();
+    send_from_gateway(RelayedFrame{.endpoint = endpoint_, .frame = frame.get_written()});
+    EXPECT_EQ(replies_.size(), 1);
+    EXPECT_EQ(std::ranges::count(reports_, true, &PresenceReport::is_present), report_count);
+  }
 }
 
 TEST_F(RouteRepairTest, DrainSendsFewNotices) {
