@@ -1,7 +1,7 @@
 # 1200: One connection for all trunks of two processes
 
 **Problem** ([1002](1002-routes-on-machines.md)). The full-size run collapsed on links whose cost is per packet. A gateway had 768 trunks, each a connection.
-`bench/trunks/run bench/trunks/gateway.toml` gives one gateway those peers and its 5,500 messages/s, with an MTU of 1500 and no offload. It reads each socket's counters.
+`bench/trunks/measure bench/trunks/gateway.toml` gives one gateway those peers and its 5,500 messages/s, with an MTU of 1500 and no offload. It reads each socket's counters.
 
 | A gateway's segments for each message, in plus out | Before | Shared | Least possible |
 |---|---|---|---|

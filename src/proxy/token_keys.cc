@@ -157,8 +157,9 @@ Result<std::string> TokenKeys::verify_signature(std::string_view token) const {
     ERR_clear_error();
   }
   if (candidate_count == 0 || candidate_count > kMaxCandidateKeyCount) {
-    return make_error("the JWKS has {} keys for alg {} and kid {}, expected 1 to {}", candidate_count == 0 ? "no" : "too many",
-                      algorithm, quote_text(key_id), kMaxCandidateKeyCount);
+    return make_error("the JWKS has {} keys for alg {} and kid {}, expected 1 to {}",
+                      candidate_count == 0 ? "no" : "too many", algorithm, quote_text(key_id),
+                      kMaxCandidateKeyCount);
   }
   return Error{"token has a wrong signature"};
 }

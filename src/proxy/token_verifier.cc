@@ -122,8 +122,10 @@ Result<VerifiedToken, TokenError> TokenVerifier::verify_token(std::string_view t
     return TokenError{FlowDenial::kInvalidIdentity, fmt::format("{} is not true", flag)};
   }
 
-  const ClusterTime issued_at = convert_time_claim(get_claim(claims, "iat")).value_or(ClusterTime::max());
-  return VerifiedToken{identity.get<std::string>(), issued_at <= now + kMaxIssueTimeSkew ? issued_at + 1s : ClusterTime()};
+  const ClusterTime issued_at =
+      convert_time_claim(get_claim(claims, "iat")).value_or(ClusterTime::max());
+  return VerifiedToken{identity.get<std::string>(),
+                       issued_at <= now + kMaxIssueTimeSkew ? issued_at + 1s : ClusterTime()};
 }
 
 }  // namespace sigedge::proxy

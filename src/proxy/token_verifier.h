@@ -18,7 +18,8 @@ struct TokenOptions {
 
 struct VerifiedToken {
   std::string identity;
-  ClusterTime issued_at;  // The end of the second that `iat` names. Zero if it is absent or implausible.
+  ClusterTime
+      issued_at;  // The end of the second that `iat` names. Zero if it is absent or implausible.
 };
 
 struct TokenError {

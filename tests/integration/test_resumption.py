@@ -185,7 +185,8 @@ def test_damaged_state_leads_to_a_handshake_and_is_replaced(cluster, tmp_path):
     state_path = tmp_path / "state"
     agent = cluster.start_agent(state_path=state_path)
     state = state_path.read_bytes()
-    for damaged in (b"", state[:-1], state[:99] + bytes([state[99] ^ 1]) + state[100:], b"x" * 9999):
+    flipped = state[:99] + bytes([state[99] ^ 1]) + state[100:]
+    for damaged in (b"", state[:-1], flipped, b"x" * 9999):
         agent.kill()
         state_path.write_bytes(damaged)
         state_path.chmod(0o644)

@@ -37,7 +37,9 @@ def test_key_schedule_matches(cipher):
 
 
 def test_resumed_flow_matches():
-    cipher = datagram.FlowCipher(VECTORS["flow_id"], VECTORS["flow_secret"], VECTORS["client_epoch"])
+    cipher = datagram.FlowCipher(
+        VECTORS["flow_id"], VECTORS["flow_secret"], VECTORS["client_epoch"]
+    )
     cipher.next_sequence_number = 0x79000001
     sealed = cipher.seal_datagram(VECTORS["epoch"], VECTORS["resumed_keepalive_plaintext"])
     assert sealed == VECTORS["resumed_keepalive_datagram"]

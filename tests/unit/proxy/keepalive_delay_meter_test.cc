@@ -9,14 +9,14 @@
 namespace sigedge::proxy {
 namespace {
 
-constexpr Duration kInterval = 30s;
-constexpr int kPhoneCount = 20'000;
+constexpr Duration kKeepaliveInterval = 30s;
+constexpr int kFlowCount = 20'000;
 
 // Each phone has its own clock offset and network delay.
 class KeepaliveDelayMeterTest : public testing::Test {
  protected:
   KeepaliveDelayMeterTest() {
-    for (int index = 0; index < kPhoneCount; ++index) {
+    for (int index = 0; index < kFlowCount; ++index) {
       flow_ids_.push_back({random_.generate_array<FlowId::kSize>()});
       clock_offsets_ms_.push_back(static_cast<std::uint32_t>(random_.generate_u64()));
     }
@@ -28,14 +28,16 @@ class KeepaliveDelayMeterTest : public testing::Test {
     meter_.add_keepalive(now_, flow_ids_[index], sent_at_ms + clock_offsets_ms_[index], is_quiet);
   }
 
-  std::optional<Duration> run_round(const std::function<Duration(int)>& get_delay, bool is_quiet = true) {
-    now_ += kInterval;
-    for (int index = 0; index < kPhoneCount; ++index) send_keepalive(index, get_delay(index), is_quiet);
+  std::optional<Duration> run_round(const std::function<Duration(int)>& get_delay,
+                                    bool is_quiet = true) {
+    now_ += kKeepaliveInterval;
+    for (int index = 0; index < kFlowCount; ++index)
+      send_keepalive(index, get_delay(index), is_quiet);
     return meter_.take_delay();
   }
 
   simulator::SeededRandom random_{1};
-  KeepaliveDelayMeter meter_{kInterval};
+  KeepaliveDelayMeter meter_{kKeepaliveInterval};
   MonotonicTime now_{1h};
   std::vector<FlowId> flow_ids_;
   std::vector<std::uint32_t> clock_offsets_ms_;
@@ -55,18 +57,18 @@ TEST_F(KeepaliveDelayMeterTest, IgnoresTwoThirdsOfThePhones) {
 }
 
 TEST_F(KeepaliveDelayMeterTest, CountsAPhoneOnceInAnInterval) {
-  now_ += kInterval;
+  now_ += kKeepaliveInterval;
   for (int count = 0; count < 100; ++count) {
     now_ += 10ms;
-    for (int index = 0; index < kPhoneCount / 2; ++index) send_keepalive(index, 2s);
+    for (int index = 0; index < kFlowCount / 2; ++index) send_keepalive(index, 2s);
   }
-  for (int index = kPhoneCount / 2; index < kPhoneCount; ++index) send_keepalive(index, 0s);
+  for (int index = kFlowCount / 2; index < kFlowCount; ++index) send_keepalive(index, 0s);
   EXPECT_EQ(meter_.take_delay(), 0ms);
 }
 
 TEST_F(KeepaliveDelayMeterTest, IgnoresSlowClocksAndTheTimeThatARadioTakesToWake) {
   for (int count = 1; count <= 100; ++count) {
-    EXPECT_EQ(run_round([&](int /*index*/) { return count * kInterval / 10'000; }), 0ms);
+    EXPECT_EQ(run_round([&](int /*index*/) { return count * kKeepaliveInterval / 10'000; }), 0ms);
   }
   run_round([](int /*index*/) { return 2s; }, /*is_quiet=*/false);
   EXPECT_EQ(run_round([](int /*index*/) { return 2s; }, /*is_quiet=*/false), 0ms);
@@ -74,7 +76,7 @@ TEST_F(KeepaliveDelayMeterTest, IgnoresSlowClocksAndTheTimeThatARadioTakesToWake
 
 TEST_F(KeepaliveDelayMeterTest, HasNoResultIfTimestampsAreNoTimes) {
   for (int count = 1; count <= 3; ++count) {
-    EXPECT_EQ(run_round([&](int /*index*/) { return count * kInterval; }), std::nullopt);
+    EXPECT_EQ(run_round([&](int /*index*/) { return count * kKeepaliveInterval; }), std::nullopt);
   }
 }
 
