@@ -78,6 +78,7 @@ refused. The level has since been made to rise faster.
 | Unread trunk input is not counted | A tenfold downlink admitted 16 s of work |
 | Senders retransmit at their usual timeout during a burst | Each retransmission entered the other proxy's queue, and the first 7 s delivered 39% of the capacity |
 | OVERLOAD on any TCP stream | It exceeded I7's amplification bound in 3 of 330 simulator seeds |
+| The `worker-*` scenarios scale their CPU limit to what a proxy uses under a higher one | A worker batches less until it fills any limit. The result was 11.8% of a core for an assumed 3.5%, and the surge was then no overload. Removed, so they still assume a machine |
 
 Not built:
 

@@ -1,7 +1,5 @@
 #include "load/calibration.h"
 
-#include <cmath>
-
 namespace sigedge::load {
 namespace {
 
@@ -29,75 +27,26 @@ void multiply_rates(Scenario& scenario, double factor) {
   }
 }
 
-void multiply_cpu_limits(Scenario& scenario, double factor) {
-  for (Event& event : scenario.events)
-    event.core_fraction = std::min(event.core_fraction * factor, 0.9);
-}
-
-Result<checker::RunRecord> run_with_only_cpu_limits(Scenario scenario, Duration duration,
-                                                    LocalRunOptions options) {
-  scenario.duration = duration;
+Result<double> measure_goodput(Scenario scenario, double rate_per_s, LocalRunOptions options) {
+  multiply_rates(scenario, rate_per_s / get_total_rate(scenario));
+  const Duration settling_time = scenario.calls ? kCallSettlingTime : kMessageSettlingTime;
+  scenario.duration = 2 * settling_time;
   std::erase_if(scenario.events,
                 [](const Event& event) { return event.action != Action::kLimitCpu; });
   for (Event& event : scenario.events) {
     event.time = {};
-    event.duration = duration;
+    event.duration = scenario.duration;
   }
   options.directory /= "calibration";
-  Result<checker::RunRecord> record = run_locally(scenario, options);
-  if (!record) return record;
+  const Result<checker::RunRecord> record = run_locally(scenario, options);
+  if (!record) return record.error();
   std::filesystem::remove_all(options.directory);
   if (!record->invalid_reasons.empty()) {
     return make_error("cannot measure the capacity: {}", record->invalid_reasons.front());
   }
-  return record;
-}
-
-// A limit makes a node batch its work, so the measurement needs a similar one.
-Result<Scenario> calibrate_cpu_limits(Scenario scenario, const LocalRunOptions& options) {
-  constexpr Duration kSettlingTime = 2s;
-  constexpr Duration kDuration = 8s;
-  constexpr double kHeadroomFactor = 1.25;
-  // A node that uses more of its limit may need more than it.
-  constexpr double kMaxUsage = 0.95;
-  const auto limit = std::ranges::find(scenario.events, Action::kLimitCpu, &Event::action);
-  if (limit == scenario.events.end()) {
-    return make_error("run.assumed_cpu_percent is set, expected a limit_cpu event");
-  }
-  for (int run_index = 0; run_index < kMaxRunCount; ++run_index) {
-    const double factor = std::pow(kHeadroomFactor, 1 + 2 * run_index);
-    Scenario measured = scenario;
-    multiply_cpu_limits(measured, factor);
-    const auto record = run_with_only_cpu_limits(std::move(measured), kDuration, options);
-    if (!record) return record.error();
-    double cpu_s = 0;
-    for (auto index = kSettlingTime / record->bin_width; index < kDuration / record->bin_width;
-         ++index) {
-      cpu_s += record->resources_by_role.at("proxy").at(index).cpu_s;
-    }
-    const double core_fraction =
-        cpu_s / checker::to_seconds(kDuration - kSettlingTime) /
-        static_cast<double>(scenario.cluster.initial_node_counts[Role::kProxy]);
-    fmt::print(stderr, "Calibration: a proxy used {:.1f}% of a core\n", 100 * core_fraction);
-    if (core_fraction <= kMaxUsage * factor * limit->core_fraction) {
-      multiply_cpu_limits(scenario, 100 * core_fraction / scenario.assumed_cpu_percent);
-      return scenario;
-    }
-  }
-  return make_error(
-      "cannot measure the CPU time in {} runs, starting from run.assumed_cpu_percent={}",
-      kMaxRunCount, scenario.assumed_cpu_percent);
-}
-
-Result<double> measure_goodput(Scenario scenario, double rate_per_s,
-                               const LocalRunOptions& options) {
-  multiply_rates(scenario, rate_per_s / get_total_rate(scenario));
-  const Duration settling_time = scenario.calls ? kCallSettlingTime : kMessageSettlingTime;
-  const auto record = run_with_only_cpu_limits(std::move(scenario), 2 * settling_time, options);
-  if (!record) return record.error();
   double delivered_count = 0;
   for (auto index = settling_time / record->bin_width;
-       index < 2 * settling_time / record->bin_width; ++index) {
+       index < scenario.duration / record->bin_width; ++index) {
     const checker::TimeBin& bin = record->bins.at(index);
     delivered_count += static_cast<double>(bin.sent_count - bin.undelivered_count);
   }
@@ -107,7 +56,6 @@ Result<double> measure_goodput(Scenario scenario, double rate_per_s,
 }  // namespace
 
 Result<Scenario> calibrate_scenario(Scenario scenario, const LocalRunOptions& options) {
-  if (scenario.assumed_cpu_percent != 0) return calibrate_cpu_limits(std::move(scenario), options);
   if (scenario.assumed_capacity_per_s == 0) return scenario;
   double rate_per_s = kLoadFactor * scenario.assumed_capacity_per_s;
   for (int run_index = 0; run_index < kMaxRunCount; ++run_index) {

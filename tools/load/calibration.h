@@ -6,7 +6,7 @@ namespace sigedge::load {
 
 // Measures the capacity of the scenario's cluster under its limit_cpu events, in runs of its own.
 // Returns `scenario` with its rates multiplied by that capacity over the assumed one, if it has
-// one. If it assumes a proxy's CPU time instead, its limits are multiplied likewise.
+// one.
 Result<Scenario> calibrate_scenario(Scenario scenario, const LocalRunOptions& options);
 
 }  // namespace sigedge::load

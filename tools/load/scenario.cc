@@ -212,7 +212,6 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
     scenario.max_generator_lag =
         run["max_generator_lag_ms"].read_duration(1ms, 1s, scenario.max_generator_lag);
     scenario.assumed_capacity_per_s = run["assumed_capacity_per_s"].read_number(1, kMaxRatePerS, 0);
-    scenario.assumed_cpu_percent = run["assumed_cpu_percent"].read_number(0.1, 90, 0);
     scenario.records_all_messages = run["record_messages"].read_boolean(false);
     scenario.listener_phones = read_listener_phone_settings(root);
     read_cluster_settings(root["cluster"], scenario);

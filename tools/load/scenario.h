@@ -156,9 +156,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   Duration duration{};
   Duration max_generator_lag = 100ms;
-  // As in calibrate_scenario(); 0 for none.
-  double assumed_capacity_per_s = 0;
-  double assumed_cpu_percent = 0;
+  double assumed_capacity_per_s = 0;  // As in calibrate_scenario(); 0 for none.
   bool records_all_messages = false;
   // Off by default, because it takes 48 bytes for each datagram and route change. Turn it on to
   // explain a violation (journal/0450-generator-descriptors-and-histories.md).
