@@ -39,3 +39,6 @@ Not built: a cap on the bytes in flight. The link's queue is shared with keepali
 | Late second routes | 311 | 459 |
 
 Both runs fail P2. The slowest message got slower, probably because it now waits in a trunk that stays open; that was not traced. These runs precede the eviction of routes by a saturated proxy.
+
+With that, other later changes and two workers a node, three runs lost 3 to 8 of 13,000 messages, and an invalid one 27. No trunk closed in the two whose logs were kept. A comparison without the rule of 250 ms was invalid for lack of CPUs, so its own effect is unmeasured.
+Reading the ranking for those losses found two gaps. Among congested trunks, the only copy could take the slowest. And a trunk that had missed a ping, as one with a growing queue does, escaped the rules for a backlog. Both now rank last.

@@ -21,9 +21,20 @@ No smaller test had shown it. A gateway now has one for every two workers, plus 
 
 In the same change, a worker handles all its trunk input in each iteration. A limit of 256 KiB had hidden its backlog from its admission, and kept acknowledgements behind it.
 
+**That only narrowed the regression.** Three alternating runs of `bench/trunks/overloaded.toml`:
+
+| | 0.4.0 | Three trunk threads |
+|---|---|---|
+| Delivered of 2.8 million | 2.58 to 2.69 | 1.98 to 2.55; the worst run waited 23 s for the host's CPUs |
+| Added delay: median; p99 | 0.05 s; 1.3 to 1.6 s | 1.1 to 1.5 s; 8.9 to 10 s |
+| Gateway, for each message | 25 µs | 27 µs in workers and 20 µs in trunk threads |
+
+All trunk threads were still saturated, now the proxies' too. At 50,000 messages/s through one connection they take 10 µs a message, with kernel functions at the top of the profile. Why it doubles was not traced.
+Admission counts a trunk's delay only after seconds, so nothing refuses requests early when these threads are the limit. Untried: several connections for a busy pair of processes, and a larger unsent limit than 32 KiB.
+
 ## Against 0.4.0
 
-Three alternating runs each on an otherwise idle 32-vCPU AMD EPYC VM, with the first four cases at once on separate CPUs. The new code is that of all changes until then, with one trunk thread. Loopback charges a sender the receiver's softirq time.
+Three alternating runs each on an otherwise idle 32-vCPU AMD EPYC VM, with the first four cases at once on separate CPUs. The new code is that of all changes until then, with one trunk thread; with three, `gateway` took 98 to 117 µs and `small` 171 to 198. Loopback charges a sender the receiver's softirq time.
 
 | Case | Measure | 0.4.0 | Now |
 |---|---|---|---|
