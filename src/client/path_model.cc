@@ -232,6 +232,11 @@ bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier) {
       path.is_stale |= std::exchange(path.miss_count, 0) != 0 && !search.has_round();
     }
   }
+  // The reply ends the search, so no other rule would open a route that is the only one to answer.
+  if (get_standing(route) == Standing::kSpare && count_working_routes() == 0) {
+    route.is_planned = true;
+    route.path.request_keepalive(Priority::kNeeded);
+  }
   Path& path = route.path;
   path.timeout_count = path.miss_count = 0;
   path.is_stale = false;

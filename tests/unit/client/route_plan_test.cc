@@ -68,6 +68,20 @@ TEST_F(RoutePlanTest, FragmentOfAnEvictedRouteCausesOnlyAClose) {
   EXPECT_FALSE(can_reach_phone(proxies[0]));
 }
 
+// The handshake has validated the phone's address at a proxy that the plan omits.
+TEST_F(RoutePlanTest, OpensASpareRouteThatIsTheOnlyOneToAcknowledge) {
+  admitted_route_count = 2;
+  connect_until_end_of_round();
+  proxies[2].validated_path = proxies[0].validated_path;
+  proxies[0].is_running = proxies[1].is_running = false;
+  for (int count = 0; count < 20; ++count) {
+    submit_message(500);
+    run_for(300ms);
+  }
+  EXPECT_NE(proxies[2].keepalive_count, 0);
+  EXPECT_EQ(send_message(), kRtt);
+}
+
 TEST_F(RoutePlanTest, OpensAThirdRouteOnlyWhenItIsAdmitted) {
   admitted_route_count = 2;
   connect_until_end_of_round();
