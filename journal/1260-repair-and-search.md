@@ -15,7 +15,7 @@ With [three routes](1000-three-routes.md), 148 of 100,000 simulator seeds failed
 | The bucket was empty for minutes, because a round leaves 0.48 tokens | About 6 | A change's tokens refill it, and the reserve is only for routes that are open |
 | Two zones failed, and the fleet's rate passed its bound | 8 | None: see below |
 
-The counts come from each seed's profile, faults and violation. About thirty traces were read.
+The counts are approximate, and come from each seed's profile, faults and violation. About thirty traces were read.
 
 ## The design
 
@@ -57,5 +57,5 @@ The counts come from each seed's profile, faults and violation. About thirty tra
 
 ## Size
 
-The goal was 1,100 lines. The files that had 1,650 now have @LINES@, of which the phone has @PHONE@. The rewrite removed the MTU race, the reports of missed rounds and a rule for one expired mapping, but
+The goal was 1,100 lines. The files that had 1,650 now have 1,846, of which the phone has 1,403. The rewrite removed the MTU race, the reports of missed rounds and a rule for one expired mapping, but
 each cause above added a rule. Rounds, plans, challenges and prompts take 580 lines, the search 230, and carriers 150. No smaller model that passes the same tests was found.

@@ -13,6 +13,7 @@ REASONS_BY_SCENARIO = {
     "routes/two-slow-links": "a few messages are duplicated, and some routes are late",
     "routes/deep-queues": "trunks and store reads time out in the queues, and messages are lost",
     "routes/small/deep-queues": "third routes return late",
+    "routes/carrier-outage": "the returning phones fill the links for a few seconds",
     "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
     "routes/reconnect-burst": "phones without a verdict keep the links full for 25 s",
     "faults/gateway-and-two-proxies": "a few messages miss their last early retransmission",

@@ -152,7 +152,7 @@ def count_sent_bytes(proxy):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=LateRecoveryError, reason="it waits for the next round")
+@pytest.mark.xfail(strict=False, raises=LateRecoveryError, reason="its budget can be empty")
 @run_in_network_namespace
 def test_idle_phone_reconnects_after_gaps_at_two_keepalives(start_cluster, ports, bridge_command):
     cluster = start_cluster(core_transport="tcp")

@@ -31,8 +31,8 @@ def make_failing_case(check_name, profile, seed_count, reason):
     "check_name, profile, seed_count",
     [
         ("cut", "cut", 1000),
-        make_failing_case("sip-burst", "takeover", 10_000, "a message or a second route is late"),
-        make_failing_case("long-surge", "congestion", 360, "a phone handshakes, or is late"),
+        make_failing_case("sip-burst", "takeover", 10_000, "a phone on TCP with one route is late"),
+        make_failing_case("long-surge", "congestion", 360, "a message or a route is late"),
         make_failing_case("progress", "chaos", 1500, "an idle phone recovers after over 60 s"),
         make_failing_case("settling", "congestion", 360, "TCP phones prolong congestion"),
         make_failing_case("transactions", "congestion", 120, "SIP's copies prolong congestion"),
@@ -44,6 +44,6 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
 
 
 @pytest.mark.slow
-@expect_miss("about 0.15% of the seeds miss a message's or a repair's deadline")
+@expect_miss("about 0.04% of the seeds miss a deadline, or the fleet's bound of P8")
 def test_many_seeds_meet_their_bounds():
     run_simulator(4000)
