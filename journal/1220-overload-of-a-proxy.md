@@ -39,7 +39,8 @@ the generator fell behind its retransmissions. The others are the scenarios `con
 | New, 60,000 bytes a message | 186; 51% | 189; 50% | 204; 51% | 258; 51% | 1.2 s in the first step, and then 330 ms in most seconds |
 
 The measured capacities of the last two were 13,335 and 205, so **small messages missed the goal of 85%,** with 83% and 80%, and every row missed that for refusals. From 2 s after the tenfold load, 5 of 21,600 small messages and no large one were
-refused. The level has since been made to rise faster.
+refused. With a level that rises faster, a second run of `proxy-overload` delivered 14,260, 14,680, 15,540 and 16,220 messages/s,
+48% of them uplink, for a measured capacity of 14,406. It still refused 3 of 23,000 too late, and its first step's refusals took 2.9 s.
 
 `congestion/small/forgery-steps` sends 90,000 forged datagrams/s to one worker that examines about 42,000.
 
@@ -99,6 +100,8 @@ A congested proxy now ignores those on UDP. Two runs then lost nothing and met t
 ## What remains
 
 - The burst allowance is the gateway's. When it runs out, 1 to 3 s into an overload, the worker has seconds of admitted work, and refuses nearly all new requests while it serves that. Refusals take seconds until then.
+- A phone that has heard no OVERLOAD still takes silence for blocked UDP. `small/worker-surge-10x-messages`, with 30,000 phones, passed its one run, but had up to 4,800 TCP attempts a second during its surge, and delivered almost none of the messages sent in its fourth second.
+- `small/worker-outage-10x-messages` lost 3,572 messages after its recovery time. `small/keepalive-overload` and `small/overloaded-takeover` passed once. The other `worker-*` scenarios and the full-size ones were not run.
 - Phones of 0.4.0 send no labels and ignore the level, so the worker reads all of their excess.
 - A phone that needs TCP for its MTU is turned away, like any other, by a proxy whose link is congested and which still has its UDP path.
 - The kernel can drop only short datagrams and impossible headers. A forger who copies a header costs a decryption, so beyond the worker's rate genuine datagrams are dropped in proportion.

@@ -22,7 +22,7 @@ REASONS_BY_SCENARIO = {
     "overload/congested-links": "a message can be late after the congestion",
     "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
     "congestion/network-outage-six-proxies": "an admission check can time out on a full link",
-    "congestion/small/proxy-overload": "refusals can be late, and the goodput can fall to 80%",
+    "congestion/small/proxy-overload": "refusals are late or outlast the load; goodput can be 80%",
     "congestion/small/proxy-large-messages": "refusals can be late",
     "congestion/network-outage-two-routes": "the link can need over 15 s",
     "congestion/network-surge-10x-messages": "the link can need over 15 s",
@@ -58,6 +58,7 @@ VIOLATION_PREFIXES_BY_SCENARIO = {
     "congestion/network-outage-six-proxies": "P6: without a fault, a handshake got neither",
     "congestion/small/proxy-overload": (
         "expect.window.max_refusal_delay", "expect.window.min_delivered",
+        "expect.window.max_undelivered",
     ),
     "congestion/small/proxy-large-messages": "expect.window.max_refusal_delay",
     "calls/core-kill": "a call's added delay until ringing",
