@@ -54,6 +54,13 @@ At ten times, no variant kept the delay under 4 s.
 
 At 300 packets/s it did not prevent a collapse: 43,000 messages were undelivered with it, and 30,000 without, where most others took over 8 s and the phones broke P8. The core's connections queue on that link too, in buffers that no gateway sees. No limit on bytes was tested on real processes.
 
+## On the final code
+
+`bench/gateway_overload.py`, as in 1040, delivered 2,932, 2,959, 2,575 and 2,669 messages/s at 1.2, 2, 3 and 10 times the capacity, which is at least 87% of the best. The uplink had 53 to 58%, and refusals took 302 to 309 ms at p99, with the round trip.
+
+`congestion/small/gateway-burst` still refused 7% of its burst, although the worker had its whole allowance. That falls by 1 s per second, and fell by 0.75 before; the old rate fails a test of the proxies, which share the controller. While it only reads, the worker also
+overestimates a request's time, by about 40% in one run. The earlier code was not run beside it. `gateway-surge` passed once and failed once, when the worker was overloaded before the surge began.
+
 ## Not changed
 
 **Calls.** In the virtual-time model, with 12 messages that follow each INVITE within 5 s, the admitted rate swings between 0.3 and 1.3 times the capacity. A fraction that grows 20 times more slowly damps that to 0.8 to 1.2, and raises the utilization from about 90 to 96%.

@@ -31,6 +31,7 @@ REASONS_BY_SCENARIO = {
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
     "gateways/gateway-crashes": "a retransmission can take a dead third route twice",
+    "congestion/small/gateway-burst": "the predicted delay can exceed the allowance",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "calls/core-kill": "a call can ring slightly late",
     "congestion/network-surge": "the link can need over 15 s",
