@@ -58,7 +58,7 @@ At 300 packets/s it did not prevent a collapse: 43,000 messages were undelivered
 
 `bench/gateway_overload.py`, as in 1040, delivered 2,932, 2,959, 2,575 and 2,669 messages/s at 1.2, 2, 3 and 10 times the capacity, which is at least 87% of the best. The uplink had 53 to 58%, and refusals took 302 to 309 ms at p99, with the round trip.
 
-`congestion/small/gateway-burst` still refused 7% of its burst, although the worker had its whole allowance. That falls by 1 s per second, and fell by 0.75 before; the old rate fails a test of the proxies, which share the controller. While it only reads, the worker also
+`congestion/small/gateway-burst` still refused 7 and 21% of its burst in two runs. The allowance falls by 1 s per second, and fell by 0.75 before; the old rate fails a test of the proxies, which share the controller. While it only reads, the worker also
 overestimates a request's time, by about 40% in one run. The earlier code was not run beside it. `gateway-surge` passed once and failed once, when the worker was overloaded before the surge began.
 
 ## Not changed
