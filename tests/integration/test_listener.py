@@ -492,8 +492,10 @@ def test_source_with_many_unauthenticated_connections_is_refused_without_a_hands
     refused_count = listener.get_metric(metric_name, reason="refused")
     with contextlib.ExitStack() as connections:
         for _ in range(40):
-            connection = socket.create_connection(listener.address, 5, ("127.0.8.1", 0))
-            connections.enter_context(connection)
+            # The refusal can arrive before connect() has returned.
+            with contextlib.suppress(ConnectionResetError):
+                connection = socket.create_connection(listener.address, 5, ("127.0.8.1", 0))
+                connections.enter_context(connection)
         wait_until(
             lambda: listener.get_metric(metric_name, reason="refused")
             >= refused_count + 32,
