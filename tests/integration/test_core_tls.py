@@ -1,6 +1,7 @@
 """Mutual TLS between a gateway and its core."""
 
 import contextlib
+import os
 import signal
 import socket
 import ssl
@@ -191,7 +192,11 @@ def test_shipped_core_keeps_a_call_when_a_gateway_and_a_node_crash(start_cluster
         alice.start_call(bob)
         find_busiest_gateway(cluster).kill()
         bob.answer_call(alice)
-        max(cores, key=lambda core: core.count_requests("INVITE")).kill()
+        core = max(cores, key=lambda core: core.count_requests("INVITE"))
+        child_pids = Path(f"/proc/{core.pid}/task/{core.pid}/children").read_text().split()
+        for pid in [core.pid, *map(int, child_pids)]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         alice.end_call(bob)
         bob.start_call(alice)
         alice.answer_call(bob)
