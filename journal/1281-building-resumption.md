@@ -22,8 +22,9 @@ The first time, the proxies have the flows. The second time, the phones have clo
 | Run | Resumed | Handshakes and writes | First route, beyond two round trips: p50, p99, maximum | Added delay of messages: p50, p99 | Undelivered |
 |---|---|---|---|---|---|
 | On 8 CPUs | 240,000 | 0 | 3.5, 389, 675 ms | 1.7, 38 ms | 312 of 649,934, by the generator's fault below |
+| After that fix, on 18 CPUs at a load average of 13 (slowest message 1.4 s late, not traced) | 240,000 | 0 | 1.8, 5.2, 17.7 ms | 1.4, 5.3 ms | 0 of 649,869 |
 
-In that run, the generator stalled once for 307 ms, which is the tail. In the other seconds that were looked at, the p99 of the added delay was 5 to 11 ms. The three proxies together went from 0.9 to 2.05 cores, the gateways from 0.9 to 1.2, and
+In the first run, the generator stalled once for 307 ms, which is the tail. In the other seconds that were looked at, the p99 of the added delay was 5 to 11 ms. The three proxies together went from 0.9 to 2.05 cores, the gateways from 0.9 to 1.2, and
 the stores from 0.05 to 0.43 in the second storm. So the servers mostly waited, and the time is the network's two round trips.
 
 ## CPU time
