@@ -130,6 +130,11 @@ void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoi
   state.revocation_version = get_trunks(endpoint).get_revocation_version();
 }
 
+void EndpointLocator::record_doubt(MonotonicTime now, const EndpointId& endpoint,
+                                   ProxyId proxy_id) {
+  append_unique(get_search_state(get_state(now, endpoint)).doubtful_proxies, proxy_id);
+}
+
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
   EndpointState& state = get_state(now, endpoint);
   const IdentityHash identity = state.identity;
@@ -139,8 +144,13 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   const bool should_ask_all = proxy_count > kPartialSearchProxyCount && search.search_count > 0;
   const std::size_t query_count =
       should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount);
-  const bool is_speculative = !rank_proxies(now, endpoint).proxies.empty();
-  if (is_speculative && !speculative_limiter_.try_acquire(now, identity, query_count)) return;
+  const ProxyIdList candidates = rank_proxies(now, endpoint).proxies;
+  // A phone that has left all of its candidates is found only by a search.
+  const bool is_speculative = std::ranges::any_of(candidates, [&](ProxyId proxy_id) {
+    return !absl::c_linear_search(search.doubtful_proxies, proxy_id);
+  });
+  FairRateLimiter& limiter = is_speculative ? speculative_limiter_ : full_search_limiter_;
+  if (!candidates.empty() && !limiter.try_acquire(now, identity, query_count)) return;
   const bool is_full =
       should_ask_all && full_search_limiter_.try_acquire(now, identity, query_count);
   search.last_search_at = now;

@@ -15,7 +15,8 @@ namespace sigedge::gateway {
 
 // Exists only for an endpoint that a proxy has lacked, or whose routes have all timed out.
 struct SearchState {
-  ProxyIdList absent_proxies;  // Recently reported that they have no flow of the endpoint.
+  ProxyIdList absent_proxies;    // Recently reported that they have no flow of the endpoint.
+  ProxyIdList doubtful_proxies;  // Reported a flow whose phone may no longer use them.
   MonotonicTime absence_expires_at;
   MonotonicTime last_search_at;
   MonotonicTime next_search_at;
@@ -75,6 +76,7 @@ class EndpointLocator {
   // Returns the usable candidates, ordered by the health of their trunks.
   RankedProxies rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
+  void record_doubt(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);
   // A new message must not wait for the interval that follows an unsuccessful search.
   static void expedite_search(EndpointState& state);

@@ -35,8 +35,10 @@ class PingMeter {
   // Returns how old the proxy's news are when they arrive. A silence counts only from the time at
   // which a trunk without a queue would almost have timed out.
   [[nodiscard]] Duration get_staleness(MonotonicTime now) const {
-    return std::max<Duration>(get_transit_delay(received_at_, ping_.sent_at),
-                              get_lateness(now) - 1500ms);
+    // A clock that stood still also delays the timestamps, but not the round trips.
+    const Duration transit_delay =
+        std::min(get_transit_delay(received_at_, ping_.sent_at), 2 * ping_.delay);
+    return std::max<Duration>(transit_delay, get_lateness(now) - 1500ms);
   }
 
  private:

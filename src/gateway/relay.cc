@@ -412,6 +412,7 @@ void Relay::handle_presence(ProxyId proxy_id, PresenceReport report) {
   if (report.query_number != 0 && is_revoked(report)) report.is_present = false;
   learn_identity(endpoint, report.identity);
   if (report.is_present && report.query_number == 0) {
+    locator_.record_doubt(now_, endpoint, proxy_id);
     return sender_.skip_route(now_, endpoint, proxy_id);
   }
   const bool was_candidate =

@@ -86,6 +86,7 @@ void PeerMonitor::update_peers(MonotonicTime now) {
                                (has_complete_report || is_lost(proxy_id));
     peer.unreported_since = is_unreported ? std::min(peer.unreported_since, now) : kNoDeadline;
     if (peer.unreported_since <= now - kLossConfirmationDelay) lost_ids.insert(proxy_id);
+    peer.joined_at = lost_ids.contains(proxy_id) ? kNoDeadline : std::min(peer.joined_at, now);
   }
   std::erase_if(peers_, [&](const auto& entry) {
     const bool has_expired = entry.second.unreported_since < now - kPeerLifetime &&
@@ -107,13 +108,14 @@ bool PeerMonitor::try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size
   };
   const RouteCapacity capacity = get_capacity(proxy_id);
   const RouteCapacity own_capacity = get_capacity(own_id_);
-  if (!capacity.is_rate_measured && now >= cautious_until_) return true;
+  Peer& peer = peers_[proxy_id];
+  if (!capacity.is_rate_measured && (now >= cautious_until_ || peer.joined_at > now - kCautionTime))
+    return true;
   const std::uint16_t route_rate = own_capacity.is_evicting()
                                        ? std::min(capacity.route_rate, own_capacity.route_rate)
                                        : capacity.route_rate;
   const std::size_t live_count = membership_->get_proxy_count() - count_lost_members();
-  return peers_[proxy_id].allowance.try_admit_route(now, route_rate, live_count * worker_count,
-                                                    need);
+  return peer.allowance.try_admit_route(now, route_rate, live_count * worker_count, need);
 }
 
 std::optional<ProxyId> PeerMonitor::find_proxy(ProxyTag tag) const {

@@ -30,9 +30,10 @@ class PeerMonitor {
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
   void update_peers(MonotonicTime now);
-  // A rate that is not measured applies only while some proxy sheds its phones. If this proxy's
-  // link is congested, its reports are late, so it takes no other to have more room than itself.
-  // Takes every live proxy to have `worker_count` workers that plan routes.
+  // A rate that is not measured applies only while some proxy sheds its phones, and not to one that
+  // has just joined and is still empty. If this proxy's link is congested, its reports are late, so
+  // it takes no other to have more room than itself. Takes every live proxy to have `worker_count`
+  // workers that plan routes.
   bool try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size_t worker_count,
                        RouteNeed need);
 
@@ -55,6 +56,7 @@ class PeerMonitor {
   struct Peer {
     std::size_t live_report_count = 0;
     MonotonicTime unreported_since = kNoDeadline;
+    MonotonicTime joined_at = kNoDeadline;  // When it was last found live after being lost or new.
     RouteAllowance allowance;
   };
 

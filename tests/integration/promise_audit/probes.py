@@ -41,6 +41,7 @@ class Prober:
         self._config = config
         self._store_directories = store_directories
         self._proxies = [Address(*address) for address in config.proxy_addresses]
+        assert config.certificate_path is not None and config.key_path is not None
         self._tls_context = handshake.create_tls_context(
             Path(config.certificate_path), Path(config.key_path), Path(config.authority_path)
         )

@@ -18,11 +18,13 @@ class StaleProxyTest : public testing::Test, public TrunkOutput {
     deliver_pings({0ms, 0ms, 0ms});
   }
 
-  void deliver_pings(const std::array<Duration, 3>& delays) {
+  void deliver_pings(const std::array<Duration, 3>& delays, bool is_clock_error = false) {
     now_ += timing::kPingInterval;
     for (const TrunkId trunk_id : {1, 2, 3}) {
       trunks_.touch_trunk(now_, trunk_id);
-      trunks_.answer_ping(now_, trunk_id, {now_ - delays[trunk_id - 1], timing::kPingInterval});
+      trunks_.answer_ping(now_, trunk_id,
+                          {now_ - delays[trunk_id - 1], timing::kPingInterval,
+                           is_clock_error ? 0ms : delays[trunk_id - 1]});
     }
     trunks_.remove_expired(now_);
   }
@@ -52,6 +54,11 @@ TEST_F(StaleProxyTest, ReportsAProxyAsLostWhileItsPingsAreLateAndKeepsItsTrunk) 
     EXPECT_THAT(live_ids_, ElementsAre(1, 2));
   }
   deliver_pings({0ms, 0ms, 400ms});
+  EXPECT_THAT(live_ids_, ElementsAre(1, 2, 3));
+}
+
+TEST_F(StaleProxyTest, ReportsNoProxyWhoseClockHasStoodStill) {
+  deliver_pings({0ms, 0ms, 5000ms}, /*is_clock_error=*/true);
   EXPECT_THAT(live_ids_, ElementsAre(1, 2, 3));
 }
 

@@ -39,6 +39,8 @@ class RelayTest : public testing::Test, public RelayOutput {
     bool is_off = false;
     std::uint32_t certificate_tag = make_certificate_tag("01");
     int received_count = 0;
+    std::vector<ProxyId>
+        abandoned_holders;  // Of `holders`; the phone has left them without a CLOSE.
   };
   struct Completion {
     SendOutcome outcome{};
@@ -147,6 +149,10 @@ class RelayTest : public testing::Test, public RelayOutput {
     if (!has_flow(proxy_id, relayed.endpoint))
       return send_to_relay(proxy_id, make_absence_report(relayed));
     Phone& phone = phones_.at(relayed.endpoint);
+    if (std::ranges::count(phone.abandoned_holders, proxy_id) != 0) {
+      return send_to_relay(proxy_id,
+                           PresenceReport{.endpoint = relayed.endpoint, .is_present = true});
+    }
     ByteReader reader(relayed.frame);
     const FrameList frames = read_frames(reader);
     const auto* fragment = find_frame<FragmentFrame>(frames);
@@ -214,6 +220,26 @@ MATCHER_P2(EndsWithin, outcome, max_delay, "") {
   *result_listener << "outcome " << static_cast<int>(arg.outcome) << " after " << arg.delay / 1ms
                    << " ms";
   return arg.outcome == outcome && arg.delay <= max_delay;
+}
+
+TEST_F(RelayTest, FindsManyPhonesThatHaveLeftAllTheirRoutesWithoutAClose) {
+  route_count_ = 3;
+  start_proxies(24);
+  constexpr int kCallCount = 2000;
+  for (int index = 0; index < kCallCount; ++index) {
+    Phone& phone = add_phone(std::to_string(index));
+    phone.abandoned_holders = phone.holders;
+    phone.holders = placement_.rank_proxies(phone.endpoint, 4);
+    start_call(phone);
+    advance_time(10ms);
+  }
+  advance_time(10s);
+  EXPECT_EQ(std::ranges::count_if(completions_,
+                                  [](const auto& entry) {
+                                    return entry.second.outcome == SendOutcome::kAcknowledged &&
+                                           entry.second.delay < 1s;
+                                  }),
+            kCallCount);
 }
 
 TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatHaveOnlyAnotherRevocation) {

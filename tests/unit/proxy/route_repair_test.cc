@@ -56,8 +56,8 @@ TEST(PeerMonitorTest, LimitsRoutesAtAnUnmeasuredProxyOnlyWhileAnotherEvicts) {
     }
     return count / 100;
   };
-  EXPECT_EQ(measure_admitted_rate(), 1000);
   monitor.set_capacity(get_proxy_id(2), RouteCapacity{.admission = 0});
+  EXPECT_NEAR(measure_admitted_rate(), 910, 1) << "it joined 100 s ago, and had no limit for 90 s";
   EXPECT_EQ(measure_admitted_rate(), 100);
   monitor.set_capacity(get_proxy_id(0), RouteCapacity{.admission = 0, .route_rate = 30});
   EXPECT_EQ(measure_admitted_rate(), 10) << "the planner's own link is congested";
