@@ -50,11 +50,11 @@ Two wrong guesses on the way: that messages' retransmissions were the amplifier,
 **Question.** With shared trunks and this controller, does a cluster whose proxies, stores and gateways each have their full load survive the deployment's faults? Three eighths is the smallest
 size with three proxies and two gateways in each zone.
 
-One run of `deployment-three-eighths` lost **0 of 7,000,673 messages**, with no new handshake and 1.13 times the packets. It is invalid, because three generators with 3 to 4 CPUs stolen dropped 10,000 of their 140 million packets in an interface's queue.
+One run of `deployment-three-eighths` lost **0 of 7,000,673 messages**, with no new handshake and 1.13 times the packets. It is invalid, because three generators with 3 to 4 CPUs stolen dropped 10,000 packets in an interface's queue.
 
 - One proxy had 2 to 5 CPUs stolen throughout. Its capacity moved between 44,000 and 81,000 packets/s within seconds, and it evicted and readmitted in turn, at a share of 80 to 100%: the relief of an eviction looked like spare capacity.
   The share now falls for as long as there is a queue, and regains that eight times more slowly.
 - 877 messages reached the core twice while a gateway was slow.
 - Takeover p99.9 was 586 ms at the crash and 1,409 ms at the zone's loss, against 143 ms without a fault.
 
-**Question for 87 machines.** Does the whole deployment hold? It has 2.7 times the peers on each link, which the probe shows to be the cost.
+[1005](1005-full-size.md) continues at full size.

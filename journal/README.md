@@ -513,6 +513,8 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1001](1001-admission-and-shares.md) Admission and shares from a proxy's own measurements
 - [1002](1002-routes-on-machines.md) The new routes on separate machines
 - [1003](1003-cost-of-three-routes.md) What the third route costs
+- [1004](1004-links-that-queue.md) Links that queue
+- [1005](1005-full-size.md) Twelve million phones, twice
 - [1020](1020-one-ranking-of-peers.md) One ranking of peers
 - [1021](1021-leaving-a-slow-gateway.md) Leaving a slow gateway without duplicates
 - [1022](1022-clearing-the-ground.md) What went with the releases before 0.4.0
@@ -545,3 +547,26 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1162](1162-listener-cost.md) Where a listener's time goes
 - [1163](1163-listener-review.md) A review of the listener
 - [1180](1180-review-of-changed-checks.md) Review of the checks that changed since 0.4.0
+- [1200](1200-shared-trunks.md) One connection for all trunks of two processes
+- [1201](1201-slow-trunks.md) A slow link is not a dead peer
+- [1202](1202-sharing-threads.md) Threads follow the load
+- [1220](1220-overload-of-a-proxy.md) The overload of a proxy's worker
+- [1240](1240-fences.md) A zone's loss after a gateway's crash
+- [1241](1241-allowance-and-link.md) A gateway's burst allowance, and its link
+- [1242](1242-retransmissions-visit-the-gateways.md) A slow gateway must cause no duplicate
+- [1243](1243-second-retransmission.md) A gateway's failure soon after a proxy's
+- [1260](1260-repair-and-search.md) Repair within a round, and a search that keeps its tokens
+- [1261](1261-checks-of-the-new-search.md) Checking the new repair and search
+- [1280](1280-client-epochs.md) Resuming a saved flow: client epochs, ordered by sequence numbers
+- [1281](1281-building-resumption.md) Building and measuring resumption
+- [1300](1300-token-login.md) Logging in with a token
+- [1301](1301-waking-an-app.md) Waking an app
+- [1302](1302-tls-on-port-443.md) TLS on port 443
+- [1320](1320-three-wrong-answers.md) Three wrong answers of the listener
+- [1321](1321-tls-to-the-shipped-core.md) TLS between the gateways and the shipped core
+- [1322](1322-listener-phones-under-load.md) Listeners' phones in sigedge-load
+- [1323](1323-listener-cost-again.md) Where a listener's time goes, with shared trunks
+- [1340](1340-review-of-client-epochs.md) Review of client epochs
+- [1341](1341-attempts-to-break-time-and-revocations.md) Attempts to break cluster time and revocations
+- [1342](1342-tests-of-resumption-and-tokens.md) Resumption and token login, tested as a user
+- [1343](1343-cheaper-stores.md) What a new flow costs the stores
