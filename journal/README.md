@@ -570,3 +570,4 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1341](1341-attempts-to-break-time-and-revocations.md) Attempts to break cluster time and revocations
 - [1342](1342-tests-of-resumption-and-tokens.md) Resumption and token login, tested as a user
 - [1343](1343-cheaper-stores.md) What a new flow costs the stores
+- [1360](1360-review-of-changed-checks.md) Review of the checks that changed since d29c8cd

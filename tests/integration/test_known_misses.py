@@ -10,8 +10,9 @@ SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
     "routes/two-proxies-together": "a message whose two routes have failed waits for a timeout",
     "routes/two-proxies-1500-ms": "a message whose two routes have failed waits for a timeout",
-    "routes/two-slow-links": "a few messages are duplicated, and some routes are late",
-    "routes/deep-queues": "trunks and store reads time out in the queues, and messages are lost",
+    "routes/two-slow-links": "second routes wait for capacity",
+    "routes/deep-queues": "second and third routes wait for capacity",
+    "routes/shared-links": "second routes wait for capacity, and a few messages take over 5 s",
     "routes/small/deep-queues": "third routes return late",
     "routes/carrier-outage": "the returning phones fill the links for a few seconds",
     "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
@@ -53,6 +54,13 @@ REASONS_BY_SCENARIO = {
 VIOLATION_PREFIXES_BY_SCENARIO = {
     "routes/two-proxies-together": "expect.max_added_delay_p999_ms",
     "routes/two-proxies-1500-ms": "expect.max_added_delay_p999_ms",
+    "routes/two-slow-links": "P2: a phone got no",
+    "routes/deep-queues": ("P2: a phone got no", "expect.min_all_routes_percent"),
+    "routes/shared-links": (
+        "P2: a phone got no", "P2: a message was delayed", "expect.min_all_routes_percent",
+    ),
+    "routes/carrier-outage": ("P2: a message was delayed", "I8: ", "P6: "),
+    "congestion/small/gateway-burst": ("P2: a message", "expect."),
     "faults/gateway-and-two-proxies": ("P2: a message", "P8: the phones that kept", "expect."),
     "faults/three-crashes-in-one-interval": "expect.max_undelivered",
     "faults/restart-without-etcd": "P8: the phones that kept",
