@@ -37,7 +37,7 @@ Three of those changes were guesses from proxies' counters, and did not help. A 
 
 A slow start for every unmeasured proxy was rejected without a run: after two zones' loss, second routes need twice the usual packets at once.
 
-**The cost:** `two-slow-links` limits each direction alone, so the sum overstates its load. It still lost nothing, but 13,256 second routes were late instead of 10.
+**The cost:** `two-slow-links` limits each direction alone, so the sum overstates its load. At 52b303d4 it lost nothing, but 13,256 second routes were late instead of 10. That went with the fix for returning proxies below.
 
 ## The second run: where the time goes
 
@@ -60,6 +60,24 @@ No phone handshook again, and the fleet's packet rate never rose. 1,490 messages
 - **The returning proxies stayed empty,** at 3,000 routes a second each, because they were unmeasured while others evicted. One that has just joined now has no such limit.
 
 Neither fix has run at full size.
+
+## With both fixes
+
+These are single runs at 181288d1. **`deployment-three-eighths` on 36 machines is valid, and lost 0 of 6,997,722 messages,** with no new handshake and 1.11 times the packets. One proxy had 4 CPUs stolen until its zone was lost, and none of the survivors was as slow.
+Takeover p99.9 was 313 ms at the crash and 475 ms at the zone's loss, which is 1.12 and 1.69 times the fault-free 281 ms. No second route was late, and 98.9% of the phones had three routes 60 s after the zone's return. Three messages were duplicated without a gateway's failure.
+
+| `scenarios/routes`, on one machine | Lost | Peak packet rate | Three routes at the end | Missed |
+|---|---|---|---|---|
+| `limited-links` | 0 | 1.12 | 100% | |
+| `two-slow-links` | 0 | 1.13 | 99.99% | |
+| With symmetric NATs | 0 | 1.12 | 99.99% | |
+| With other faults | 0 | 1.17 | 86.5% | Late routes. Its two slow links are in one zone, which has about nine tenths of the capacity for all |
+| `two-proxies-together`; `-1500-ms` | 0 | 1.17; 1.18 | 100% | Added delay p99.9 of 381 and 395 ms, against 100 |
+| `deep-queues` | 0 | 1.12 | 99.95% | 6,249 late second routes |
+| `shared-links` | 2 of 117,876 | 1.08 | 99.2% | 97 messages over 5 s; late routes |
+| `reconnect-storm` | 132 of 104,318 | 1.50 | 100% | 214 duplicates; late handshakes |
+
+Of 9,900 new simulator seeds, 3 fail: two lose a downlink message, and one exceeds the fleet's packet rate.
 
 ## What stands in the way
 

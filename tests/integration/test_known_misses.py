@@ -10,9 +10,9 @@ SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
     "routes/two-proxies-together": "a message whose two routes have failed waits for a timeout",
     "routes/two-proxies-1500-ms": "a message whose two routes have failed waits for a timeout",
-    "routes/two-slow-links": "second routes wait for capacity",
+    "routes/two-slow-links-other-faults": "one zone lacks the capacity for all routes",
     "routes/deep-queues": "second and third routes wait for capacity",
-    "routes/shared-links": "second routes wait for capacity, and a few messages take over 5 s",
+    "routes/shared-links": "second routes wait for capacity, and a few messages are late or lost",
     "routes/small/deep-queues": "third routes return late",
     "routes/carrier-outage": "the returning phones fill the links for a few seconds",
     "routes/reconnect-storm": "messages are lost until the proxies have measured their links",
@@ -54,10 +54,11 @@ REASONS_BY_SCENARIO = {
 VIOLATION_PREFIXES_BY_SCENARIO = {
     "routes/two-proxies-together": "expect.max_added_delay_p999_ms",
     "routes/two-proxies-1500-ms": "expect.max_added_delay_p999_ms",
-    "routes/two-slow-links": "P2: a phone got no",
+    "routes/two-slow-links-other-faults": ("P2: a phone got no", "expect.min_all_routes_percent"),
     "routes/deep-queues": ("P2: a phone got no", "expect.min_all_routes_percent"),
     "routes/shared-links": (
-        "P2: a phone got no", "P2: a message was delayed", "expect.min_all_routes_percent",
+        "P2: a phone got no", "P2: a message was", "expect.min_all_routes_percent",
+        "expect.max_undelivered",
     ),
     "routes/carrier-outage": ("P2: a message was delayed", "I8: ", "P6: "),
     "congestion/small/gateway-burst": ("P2: a message", "expect."),
@@ -93,6 +94,7 @@ def expect_miss(reason, is_strict=False):
         "faults/crashes-in-radio-gaps",
         "faults/flapping-proxy",
         "routes/limited-links",
+        "routes/two-slow-links",
         "radio-gaps/gaps-gateway-drain",
         "congestion/network-outage-10x-messages",
         "congestion/network-outage",
