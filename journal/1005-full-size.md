@@ -71,6 +71,7 @@ Takeover p99.9 was 313 ms at the crash and 475 ms at the zone's loss, which is 1
 | `limited-links` | 0 | 1.12 | 100% | |
 | `two-slow-links` | 0 | 1.13 | 99.99% | |
 | With symmetric NATs | 0 | 1.12 | 99.99% | |
+| With 1% loss | 0 | 1.13 | 99.8% | 7 second and 3 third routes late |
 | With other faults | 0 | 1.17 | 86.5% | Late routes. Its two slow links are in one zone, which has about nine tenths of the capacity for all |
 | `two-proxies-together`; `-1500-ms` | 0 | 1.17; 1.18 | 100% | Added delay p99.9 of 381 and 395 ms, against 100 |
 | `deep-queues` | 0 | 1.12 | 99.95% | 6,249 late second routes |
