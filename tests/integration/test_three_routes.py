@@ -139,7 +139,11 @@ def test_each_route_follows_a_new_address(start_cluster, is_notified):
         configure_network(f"nft add rule ip nat out udp {TO_PROXIES} ip saddr set 127.7.0.1")
         if is_notified:
             phone.call_function("notify_network_change")
-        wait_until(lambda: count_validations() == 6, "3 routes have moved", 5 * 3)
+        # Validations alone can reach 6 while the phone has two routes.
+        wait_until(
+            lambda: count_validations() >= 6 and phone.get_status().answering_route_count == 3,
+            "3 routes have moved", 5 * 3,
+        )
         for proxy in cluster.proxies[:2]:
             proxy.pause()
         check_transaction(core, phone, binding.make_request(core))
