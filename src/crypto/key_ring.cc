@@ -21,12 +21,13 @@ Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_k
 
 Result<KeyRing> KeyRing::create_from_purpose_keys(std::span<const PurposeKeys> keys,
                                                   KeyId active_key_id, KeyId highest_key_id) {
-  if (keys.size() > kMaxKeyCount) {
-    return make_error("key ring has {} keys, expected at most {}", keys.size(), kMaxKeyCount);
-  }
   KeyRing ring;
   ring.highest_key_id_ = highest_key_id;
   for (const PurposeKeys& key : keys) {
+    const auto key_count = std::ranges::count(
+        keys, key.id / kKeyIdsPerCell, [](const auto& other) { return other.id / kKeyIdsPerCell; });
+    if (std::cmp_greater(key_count, kMaxKeyCount))
+      return make_error("key ring has {} keys, expected at most {}", key_count, kMaxKeyCount);
     if (std::ranges::count(keys, key.id, &PurposeKeys::id) > 1) {
       return make_error("key ID {} occurs twice, expected unique key IDs", key.id);
     }

@@ -10,6 +10,8 @@
 namespace sigedge {
 
 using KeyId = std::uint16_t;
+// Each cell has its own range of key IDs. A proxy's ring also has the keys of its guests' cells.
+inline constexpr KeyId kKeyIdsPerCell = 1024;
 
 struct ClusterKey {
   KeyId id = 0;
@@ -38,7 +40,8 @@ enum class KeyState : std::uint8_t {
 // every key verifies, so keys can rotate. Immutable, and therefore thread-safe.
 class KeyRing {
  public:
-  // Bounds the cost of rejecting a forged tag, which is checked against every key.
+  // For each cell. It bounds the cost of rejecting a forged tag, which is checked against every
+  // key.
   static constexpr std::size_t kMaxKeyCount = 4;
 
   static Result<KeyRing> create(std::span<const ClusterKey> keys, KeyId active_key_id);

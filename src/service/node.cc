@@ -62,11 +62,17 @@ struct Node::State {
     return readiness_check ? readiness_check() : Error{"starting"};
   }
 
-  // Returns the key ring, which only the main loop may replace. It is null for a store.
-  [[nodiscard]] Result<std::shared_ptr<const KeyRing>> load_files() {
+  // Returns the new credentials, which only the main loop may put in force.
+  [[nodiscard]] Result<NodeCredentials> load_files() {
+    const auto cell_map = load_cell_map(config);
+    if (!cell_map) return cell_map.error();
+    if (const CellId id = (*cell_map)->get_local_cell().id; id != cell_id) {
+      return make_error("{}: cell \"{}\" has ID {}, expected {} as before", config.cell_map_path,
+                        config.cell_name, static_cast<int>(id), static_cast<int>(cell_id));
+    }
     Result<std::shared_ptr<const KeyRing>> key_ring = std::shared_ptr<const KeyRing>();
     if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
-    if (!key_ring) return key_ring;
+    if (!key_ring) return key_ring.error();
     if (loaded_key_ring) {
       Result<> checked = check_replacement_key_ring(
           config, summarize_key_ring(config, *loaded_key_ring), **key_ring);
@@ -81,17 +87,18 @@ struct Node::State {
     if (!reloaded) return reloaded.error();
     loaded_key_ring = *key_ring;
     if (loaded_key_ring) save_key_ring_history(config, *loaded_key_ring);
-    return key_ring;
+    return NodeCredentials{.key_ring = *key_ring, .cell_map = *cell_map};
   }
 
-  void finish_reload(const Result<std::shared_ptr<const KeyRing>>& key_ring) {
-    is_last_reload_successful = static_cast<bool>(key_ring);
-    if (key_ring) {
-      credentials.key_ring = *key_ring;
+  void finish_reload(const Result<NodeCredentials>& loaded) {
+    is_last_reload_successful = static_cast<bool>(loaded);
+    if (loaded) {
+      credentials.key_ring = loaded->key_ring;
+      credentials.cell_map = loaded->cell_map;
       reload_hooks.on_reloaded();
       log_info("credentials reloaded");
     } else {
-      log_error("reload failed; the previous files stay in force", {{"error", key_ring.error()}});
+      log_error("reload failed; the previous files stay in force", {{"error", loaded.error()}});
     }
     reload_count.increment();
   }
@@ -99,7 +106,7 @@ struct Node::State {
   void reload_files() {
     if (reload_hooks.blocking_loop == nullptr) return finish_reload(load_files());
     reload_hooks.blocking_loop->post(
-        [this] { loop.post([this, key_ring = load_files()] { finish_reload(key_ring); }); });
+        [this] { loop.post([this, loaded = load_files()] { finish_reload(loaded); }); });
   }
 
   void start_drain() {
@@ -124,6 +131,7 @@ struct Node::State {
   NodeConfig config;
   NodeCredentials credentials;
   std::shared_ptr<const KeyRing> loaded_key_ring = credentials.key_ring;  // For load_files().
+  const CellId cell_id = credentials.cell_map->get_local_cell().id;
   MetricsRegistry metrics;
   Counter& reload_count = metrics.add_counter("sigedge_reloads_total", "SIGHUP signals handled.");
 
@@ -186,6 +194,8 @@ void Node::check_socket_buffer_size(int size) {
 }
 
 std::shared_ptr<const KeyRing> Node::get_key_ring() const { return state_->credentials.key_ring; }
+
+std::shared_ptr<const CellMap> Node::get_cell_map() const { return state_->credentials.cell_map; }
 
 net::Task Node::defer_startup_notification() {
   state_->is_startup_notification_deferred = true;

@@ -5,6 +5,7 @@
 
 #include "crypto/key_ring.h"
 #include "net/event_loop.h"
+#include "protocol/cell_map.h"
 #include "service/admin_channels.h"
 #include "service/admin_server.h"
 #include "service/metrics.h"
@@ -48,6 +49,8 @@ class Node {
 
   // Null for a store. SIGHUP replaces it, so read it again in ReloadHooks::on_reloaded.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;
+  // Never null. SIGHUP replaces it too.
+  [[nodiscard]] std::shared_ptr<const CellMap> get_cell_map() const;
 
   // Returns a task that sends systemd READY=1, which run() otherwise sends at once. It must not
   // wait for another sigedge node, so that units can be started one by one in any order.

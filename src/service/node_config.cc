@@ -70,6 +70,10 @@ NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
   if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_path();
   config.tls = read_tls_files(root["tls"]);
   config.control = read_control_config(root["control"]);
+  if (const ConfigValue cell = root["cell"]; cell.is_present()) {
+    config.cell_name = cell["name"].read_name();
+    config.cell_map_path = cell["map_file"].read_path();
+  }
   if (const ConfigValue value = root["admin_public_key"]; value.is_present()) {
     if (const Result<PublicKey> key = parse_public_key(value.read_string())) {
       config.control.admin_public_key = *key;

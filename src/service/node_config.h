@@ -14,6 +14,10 @@
 //   key = "proxy-0.key"
 //   authority = "node-ca.pem"
 //
+//   [cell]                            # optional
+//   name = "west-a"
+//   map_file = "cells.toml"
+//
 //   [control]
 //   endpoints = ["127.0.0.1:2379"]    # etcd members; their certificates have the role "control"
 //   prefix = "/sigedge/"              # optional
@@ -57,6 +61,8 @@ struct NodeConfig {
   std::string key_ring_path;  // Empty for a store.
   net::TlsFiles tls;
   ControlConfig control;
+  std::string cell_name;  // Both are empty in a deployment of one cell.
+  std::string cell_map_path;
   std::string state_directory;  // For files that ease a restart. If empty, the node keeps none.
   double cpu_share = 1;         // The node's fraction of the CPUs that its process may use.
 };

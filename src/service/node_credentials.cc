@@ -2,6 +2,7 @@
 
 #include "net/clock.h"
 #include "net/own_certificate.h"
+#include "service/cell_map_file.h"
 #include "service/key_ring_file.h"
 #include "service/key_ring_history.h"
 #include "service/secret_file.h"
@@ -45,19 +46,28 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
   return make_error("cannot load {}: {}", config.tls.certificate, result.error().message);
 }
 
+Result<std::shared_ptr<const CellMap>> load_cell_map(const NodeConfig& config) {
+  if (config.cell_map_path.empty()) return std::make_shared<const CellMap>();
+  Result<CellMap> map = read_cell_map_file(config.cell_map_path, config.cell_name);
+  if (!map) return map.error();
+  return std::make_shared<const CellMap>(*std::move(map));
+}
+
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   const auto tls_context = net::TlsContext::load(config.tls);
   if (!tls_context) return tls_context.error();
   const Result<> result = check_node_certificate(config, (*tls_context)->get_certificate_info());
   if (!result) return result.error();
   if (const Result<> checked = check_state_directory(config); !checked) return checked.error();
-  if (config.key_ring_path.empty()) return NodeCredentials{*tls_context};
+  const auto cell_map = load_cell_map(config);
+  if (!cell_map) return cell_map.error();
+  if (config.key_ring_path.empty()) return NodeCredentials{*tls_context, nullptr, *cell_map};
 
   const auto key_ring = load_key_ring(config.key_ring_path, config.role);
   if (!key_ring) return key_ring.error();
   if (const Result<> checked = check_key_ring_history(config, **key_ring); !checked)
     return checked.error();
-  return NodeCredentials{*tls_context, *key_ring};
+  return NodeCredentials{*tls_context, *key_ring, *cell_map};
 }
 
 }  // namespace sigedge::service

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crypto/key_ring.h"
+#include "protocol/cell_map.h"
 #include "service/node_config.h"
 
 namespace sigedge::service {
@@ -8,6 +9,7 @@ namespace sigedge::service {
 struct NodeCredentials {
   std::shared_ptr<net::TlsContext> tls_context;
   std::shared_ptr<const KeyRing> key_ring;  // Null for a store.
+  std::shared_ptr<const CellMap> cell_map;
 };
 
 // Rejects a certificate that has expired or does not have `config.role` and `config.name`, or whose
@@ -17,6 +19,9 @@ Result<> check_node_certificate(const NodeConfig& config, const net::Certificate
 // As check_node_certificate(). It also rejects a new certificate that peers would not accept.
 Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsContext& current,
                                        const net::TlsContext& candidate);
+
+// Returns a map of one cell if `config` names no file.
+Result<std::shared_ptr<const CellMap>> load_cell_map(const NodeConfig& config);
 
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config);
 
