@@ -129,10 +129,10 @@ void GatewayWorker::report_path(const PathReport& path) {
   unaddressed_requests_.release_requests(now_, path,
                                          std::bind_front(&GatewayWorker::deliver_message, this));
   if (path.message_id) return;
+  auto [invites, cancels] = pushed_calls_.take_requests(now_, path.endpoint);
+  for (const Bytes& invite : invites) answer_core_request(invite, kFlowReturnedResponse);
   // No transaction has this key, so the outcome reaches nobody.
-  for (Bytes& message : pushed_calls_.take_messages(now_, path.endpoint)) {
-    send_on_flow({{path.endpoint}, std::move(message), sip::kInviteSendTimeout});
-  }
+  for (Bytes& cancel : cancels) send_on_flow({{path.endpoint}, std::move(cancel)});
 }
 
 void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outcome,
@@ -145,9 +145,10 @@ void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outc
 void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
                                       std::optional<SendOutcome> outcome, Bytes content) {
   metrics_.messages.count_send(outcome);
-  if (outcome == SendOutcome::kAcknowledged) pushed_calls_.record_delivery(key);
+  if (outcome == SendOutcome::kAcknowledged) pushed_calls_.record_outcome(key, outcome);
   const auto message = transactions_.complete_send(now_, key, outcome, std::move(content));
   if (!message) return;
+  pushed_calls_.record_outcome(key, message->outcome);
   const sip::Message parsed = sip::parse_message(to_string_view(message->content));
   const LocalResponse response = select_failure_response(parsed, message->outcome);
   output_.report_phone_event(

@@ -12,6 +12,8 @@ namespace sigedge::gateway {
 using sip::LocalResponse;
 
 inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
+// Asks the core to repeat a pushed call now.
+inline constexpr LocalResponse kFlowReturnedResponse = {{100, "Trying"}, sip::kFlowReturnedReason};
 // Of a gateway that the proxies avoid, because the others are faster.
 inline constexpr LocalResponse kAvoidedResponse = {{503, "Slow"}, "overload"};
 

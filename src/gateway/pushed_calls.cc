@@ -44,26 +44,43 @@ std::pair<Bytes, bool> PushedCalls::record_message(MonotonicTime now, const Endp
     erase_entry(invite);
     is_waiting = true;
   }
+  // Another copy of a CANCEL starts a new send, whose outcome decides.
+  if (const auto earlier = entries_.find(make_key(request.method)); earlier != entries_.end()) {
+    earlier->second.state = State::kPendingCancel;
+  }
   is_waiting = is_waiting && !entries_.contains(make_key("CANCEL")) &&
                bytes_.try_acquire(hash_pushed_endpoint(endpoint), content.size());
   if (is_waiting) {
-    entries_[make_key(request.method)] = {
-        content, now + (is_invite ? kPushedInviteLifetime : PathWatch::kMinLifetime)};
+    entries_[make_key(request.method)] =
+        is_invite ? Entry{content, now + kPushedInviteLifetime, State::kInvite}
+                  : Entry{content, now + PathWatch::kMinLifetime, State::kPendingCancel};
   }
   return {std::move(content), is_waiting};
 }
 
-void PushedCalls::record_delivery(const sip::TransactionKey& key) {
-  if (const auto entry = entries_.find(key); entry != entries_.end()) erase_entry(entry);
+void PushedCalls::record_outcome(const sip::TransactionKey& key,
+                                 std::optional<SendOutcome> outcome) {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) return;
+  State& state = entry->second.state;
+  if (state == State::kInvite && outcome != SendOutcome::kAcknowledged) return;
+  if (outcome == SendOutcome::kTimedOut) {
+    state = State::kTimedOutCancel;
+  } else {
+    erase_entry(entry);
+  }
 }
 
-std::vector<Bytes> PushedCalls::take_messages(MonotonicTime now, const EndpointId& endpoint) {
-  std::vector<Bytes> messages;
+PushedCalls::WaitingRequests PushedCalls::take_requests(MonotonicTime now,
+                                                        const EndpointId& endpoint) {
+  WaitingRequests requests;
   auto entry = entries_.lower_bound({endpoint, 0});
   for (; entry != entries_.end() && entry->first.endpoint == endpoint; entry = erase_entry(entry)) {
-    if (now < entry->second.expires_at) messages.push_back(entry->second.content);
+    const auto& [content, expires_at, state] = entry->second;
+    if (now >= expires_at || state == State::kPendingCancel) continue;
+    (state == State::kInvite ? requests.invites : requests.cancels).push_back(content);
   }
-  return messages;
+  return requests;
 }
 
 void PushedCalls::remove_expired(MonotonicTime now) {

@@ -403,6 +403,8 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
     locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
     if (!is_listener_endpoint(relayed.endpoint)) congestion_.add_round_trip_time(*rtt);
   } else if (relayed.frame.empty() && relayed.phone_address && !is_revoked(relayed)) {
+    // What is pending has gone to a previous address, or to none.
+    sender_.retry_route(now_, relayed.endpoint, proxy_id);
     output_.report_path({relayed.endpoint, relayed.flow_created_at, *relayed.phone_address});
   }
 }

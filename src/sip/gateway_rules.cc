@@ -122,6 +122,7 @@ void replace_misleading_status(MessageEditor& editor) {
 // therefore requires proof that the endpoint has no valid flow.
 Bytes answer_request_for_revoked_path(const Message& request, Status status,
                                       std::string_view reason_header) {
+  if (reason_header == make_reason_header(kFlowReturnedReason)) return {};
   if (status.code == kFlowFailed.code && reason_header != make_reason_header("no-flow")) {
     status = kUnavailable;
   }

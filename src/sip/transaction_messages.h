@@ -58,6 +58,7 @@ inline bool is_initial_invite(const Message& message) {
 
 // Returns the header line that says why an agent or a gateway made a response itself.
 std::string make_reason_header(std::string_view reason);
+inline constexpr std::string_view kFlowReturnedReason = "flow-returned";
 // Keeps every Via, so that the proxy rules route the CANCEL and its response like the INVITE's.
 Bytes make_cancel(const Message& invite);
 

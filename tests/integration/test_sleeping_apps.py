@@ -114,8 +114,8 @@ def test_app_that_sleeps_past_its_flow_gets_a_new_one(start_cluster):
 
 
 @pytest.mark.parametrize("case", ["waiting", "not pushed", "abandoned", "ended", "cancelled"])
-def test_waking_app_gets_only_a_call_that_still_waits(cluster, core, case):
-    """This core repeats nothing."""
+def test_waking_app_gets_no_invite_that_was_refused(cluster, core, case):
+    """This core repeats nothing by itself."""
     with LibraryPhone(cluster) as phone:
         binding = register_phone(phone, core)
         phone.find_serving_proxy(3)
@@ -130,12 +130,35 @@ def test_waking_app_gets_only_a_call_that_still_waits(cluster, core, case):
         if case != "waiting":
             time.sleep(2 if case == "abandoned" else 0.3)
         phone.call_function("notify_wake")
-        expected_method = {"waiting": "INVITE", "ended": "CANCEL", "cancelled": "CANCEL"}.get(case)
+        if case == "waiting":
+            notice = core.receive_message(like=invite)
+            assert notice.status_code == 100
+            assert notice.get_value("Sigedge-Reason") == "flow-returned"
         methods = [
             request.start_line.split()[0] for request in receive_until_answered(phone, core)
             if request.get_value("Call-ID") == invite.get_value("Call-ID")
         ]
-        assert methods == ([expected_method] if expected_method else [])
+        assert methods == (["CANCEL"] if case in ("ended", "cancelled") else [])
+
+
+def test_shipped_core_repeats_a_call_when_the_flow_returns(network):
+    """The push follows the first copy, and the core's timer sends the second after 0.5 s."""
+    uri, caller = f"sip:returning@{DOMAIN}", network.carrier
+    with PushedApp(network.cluster, *network.cluster.issue_phone_credential(uri), uri) as app:
+        app.register_contact()
+        delays_s = []
+        for _ in range(3):
+            app.find_serving_proxy(len(network.cluster.proxies))
+            app.call_function("notify_sleep")
+            time.sleep(0.2)
+            invite = caller.send_request("INVITE", uri)
+            receive_push(network.push_relay, uri)
+            wake_time = time.monotonic()
+            app.call_function("notify_wake")
+            app.send_message(app.receive_request(invite).make_response(603))
+            delays_s.append(time.monotonic() - wake_time)
+            assert caller.receive_response(invite).status_code == 603
+        assert min(delays_s) < 0.25
 
 
 @pytest.mark.parametrize("delay_s", [0, 2, pytest.param(15, marks=pytest.mark.slow)])
@@ -151,9 +174,6 @@ def test_caller_that_hangs_up_first_stops_the_woken_app(network, delay_s):
     time.sleep(delay_s)
     with PushedApp(network.cluster, *credential, uri) as app:
         cancel = app.receive_message()
-        # Another gateway keeps its copy for 1.5 s.
-        if delay_s == 0 and cancel.start_line.startswith("INVITE "):
-            cancel = app.receive_message()
         assert cancel.start_line.startswith("CANCEL ")
         assert cancel.get_value("Call-ID") == push.body.decode()
 
