@@ -82,19 +82,23 @@ class WorkClassifier {
  public:
   // Counts the message against `identity`. Call it only while there is a backlog.
   WorkClass classify_message(MonotonicTime now, IdentityHash identity, MessagePriority priority) {
-    limiters_.resize(kLimiterCount);
-    RateLimiter& limiter = limiters_[static_cast<std::uint64_t>(identity) % kLimiterCount];
+    limiters_.resize(2 * kRowSize);
     const RateLimit limit = priority == MessagePriority::kNormal ? kMessageLimit : kNewRequestLimit;
-    return limiter.try_acquire(now, limit) ? static_cast<WorkClass>(priority) : WorkClass::kExcess;
+    const auto hash = static_cast<std::uint64_t>(identity);
+    const bool has_first = limiters_[hash % kRowSize].try_acquire(now, limit);
+    const bool has_second = limiters_[kRowSize + (hash >> 32) % kRowSize].try_acquire(now, limit);
+    return has_first || has_second ? static_cast<WorkClass>(priority) : WorkClass::kExcess;
   }
 
  private:
   // They admit a PBX. Both apply to one bucket, so that new requests leave tokens for calls.
   static constexpr RateLimit kMessageLimit{.rate_per_s = 500, .burst = 2000};
   static constexpr RateLimit kNewRequestLimit{.rate_per_s = kMessageLimit.rate_per_s, .burst = 500};
-  static constexpr std::size_t kLimiterCount = 4096;
+  static constexpr std::size_t kRowSize = 4096;
 
-  std::vector<RateLimiter> limiters_;  // Identities that collide share one. Empty until first used.
+  // A count-min sketch with two rows, so only one identity in 16 million shares both limiters of a
+  // heavy user. Empty until first used.
+  std::vector<RateLimiter> limiters_;
 };
 
 }  // namespace sigedge

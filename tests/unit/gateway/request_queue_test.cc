@@ -268,8 +268,8 @@ TEST_F(RequestQueueTest, HeavyUserNeitherDelaysNorExcludesOthers) {
   const Outcome outcome = offer_load({0.2, 0.2, 0.1, 0, 2}, 10s);
   for (const Kind kind : {kUplink, kDownlink, kCall}) {
     EXPECT_LT(outcome.max_delays[kind], 150ms);
-    // One identity in 4,096 shares the heavy one's limiter.
-    EXPECT_LT(outcome.refused_counts[kind], 10);
+    // One identity in 16 million shares the heavy one's limiters.
+    EXPECT_LT(outcome.refused_counts[kind], 3);
   }
   EXPECT_GT(outcome.goodputs[kHeavyUser], 0.1);
 }
