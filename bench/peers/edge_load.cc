@@ -1,9 +1,10 @@
-// Plays the phones and the SIP core around a TLS edge, or the clients of udp_echo.
+// Plays the phones and the SIP core around a TLS edge.
 //
 // It prints "ready" once every phone has registered. It then runs one phase for each input line
 // "DURATION_S KEEPALIVES_PER_S MESSAGES_PER_S HANDSHAKES_PER_S OFFERS_TICKETS", and answers with
 // the line "STARTED_COUNT COMPLETED_COUNT MESSAGE_P99_MS RESUMED_COUNT". Operations start at
-// Poisson times. Messages come in pairs of MESSAGE and 200, and a handshake includes a REGISTER.
+// Poisson times. Messages come in pairs of MESSAGE and 200, and a handshake includes a REGISTER
+// and the connection's close.
 #include <algorithm>
 #include <atomic>
 #include <charconv>
@@ -32,7 +33,6 @@ constexpr std::string_view kPong = "\r\n";
 constexpr std::size_t kTimeDigitCount = 20;
 // Fewer than the ephemeral ports, whose search slows down long before they run out.
 constexpr std::size_t kConnectionsPerSourceIp = 1000;
-constexpr std::size_t kKeepaliveDatagramSize = 64;
 
 // These equal the timer resolution and the default traffic of sigedge-load.
 constexpr Duration kSendInterval = 1ms;
@@ -51,8 +51,8 @@ struct Phase {
 struct Config {
   SocketAddress edge_address;
   SocketAddress core_address;
-  SocketAddress downlink_address;      // For the core's datagrams.
-  load::TlsClientContext tls_context;  // Null for udp_echo, which takes only keepalives.
+  SocketAddress downlink_address;  // For the core's datagrams.
+  load::TlsClientContext tls_context;
   std::size_t connection_count = 0;
   std::size_t thread_count = 0;
 };
@@ -126,13 +126,8 @@ class LoadWorker {
  public:
   LoadWorker(const Config& config, Counters& counters) : config_(config), counters_(counters) {
     thread_.run_and_wait([this] {
-      if (!config_.tls_context) return open_echo_clients();
-      open_udp_socket(config_.core_address, {.reuse_port = true, .receive_buffer_size = 8 << 20},
-                      [this](const net::ReceivedDatagram& datagram) {
-                        handle_message(to_string_view(datagram.payload), [&](ByteView response) {
-                          udp_sockets_.front().send_datagram(datagram.source, response);
-                        });
-                      });
+      core_watcher_.emplace(loop_, core_socket_.get_descriptor(), net::IoEvents{.readable = true},
+                            [this](net::IoEvents) { receive_core_datagrams(); });
       core_listener_ = get_value_or_exit(net::TcpListener::listen(
           loop_, config_.core_address,
           [this](net::FileDescriptor socket, auto) { accept_core_connection(std::move(socket)); },
@@ -146,6 +141,7 @@ class LoadWorker {
 
   void start_phase(const Phase& phase) {
     thread_.run_and_wait([&] {
+      if (!lasting_stream_count_) lasting_stream_count_ = core_streams_.size();
       phase_ = phase;
       next_send_time_ = net::read_monotonic_time();
       send_timer_.emplace(loop_, [this] { start_due_operations(); });
@@ -184,11 +180,10 @@ class LoadWorker {
     };
     phone.connection.emplace(
         loop_, *config_.tls_context,
-        TlsPhone::Options{
-            config_.edge_address,
-            IpAddress::from_ipv4({127, 2, static_cast<std::uint8_t>(source_index >> 7),
-                                  static_cast<std::uint8_t>(1 + source_index % 128)}),
-            ticket},
+        TlsPhone::Options{config_.edge_address,
+                          IpAddress::from_ipv4({10, 2, static_cast<std::uint8_t>(source_index >> 7),
+                                                static_cast<std::uint8_t>(1 + source_index % 128)}),
+                          ticket},
         TlsPhone::Callbacks{send_register,
                             [this, &phone](std::string_view text) { handle_downlink(phone, text); },
                             exit_with_error});
@@ -237,31 +232,23 @@ class LoadWorker {
     } else {
       if (path != nullptr) phone->route_header = fmt::format("Route: {}\r\n", path->value);
       ++counters_.completed_count;
-      connect_next_phone();
+      if (phones_.size() > phone_count_) {
+        loop_.post([phone] { phone->connection.reset(); });
+      } else {
+        connect_next_phone();
+      }
     }
   }
 
   std::string generate_id() { return fmt::format("{:x}{:08x}", random_(), random_()); }
   std::size_t select_size() { return kMessageSizes[size_distribution_(random_)]; }
 
-  void open_echo_clients() {
-    while (udp_sockets_.size() < phone_count_) {
-      open_udp_socket({config_.edge_address.ip, 0}, {},
-                      [this](const auto& /*datagram*/) { ++counters_.completed_count; });
+  void receive_core_datagrams() {
+    for (const net::ReceivedDatagram& datagram : udp_receiver_.receive_batch(core_socket_)) {
+      handle_message(to_string_view(datagram.payload), [&](ByteView response) {
+        core_socket_.send_datagram(datagram.source, response);
+      });
     }
-    counters_.completed_count += phone_count_;
-  }
-
-  void open_udp_socket(const SocketAddress& address, const net::SocketOptions& options,
-                       const std::function<void(const net::ReceivedDatagram&)>& on_datagram) {
-    const net::UdpSocket& socket =
-        udp_sockets_.emplace_back(get_value_or_exit(net::UdpSocket::bind(address, options)));
-    udp_watchers_.emplace_back(loop_, socket.get_descriptor(), net::IoEvents{.readable = true},
-                               [this, &socket, on_datagram](net::IoEvents) {
-                                 for (const auto& datagram : udp_receiver_.receive_batch(socket)) {
-                                   on_datagram(datagram);
-                                 }
-                               });
   }
 
   // HAProxy opens one of these for each phone, and relays its pings too.
@@ -306,10 +293,7 @@ class LoadWorker {
 
   void send_keepalive() {
     keepalive_phone_index_ = (keepalive_phone_index_ + 1) % phone_count_;
-    if (config_.tls_context)
-      return phones_[keepalive_phone_index_].connection->send_bytes(to_byte_view(kPing));
-    const ByteArray<kKeepaliveDatagramSize> payload{};
-    udp_sockets_[keepalive_phone_index_].send_datagram(config_.edge_address, payload);
+    phones_[keepalive_phone_index_].connection->send_bytes(to_byte_view(kPing));
   }
 
   void send_request() {
@@ -325,12 +309,12 @@ class LoadWorker {
     };
     if (const bool is_uplink = std::bernoulli_distribution()(random_); is_uplink) {
       phone.connection->send_bytes(make_request("TLS " + address, ""));
-    } else if (core_streams_.empty()) {
-      udp_sockets_.front().send_datagram(
+    } else if (lasting_stream_count_ == 0) {
+      core_socket_.send_datagram(
           config_.downlink_address,
           make_request("UDP " + to_string(config_.core_address), phone.route_header));
     } else {
-      core_streams_[phone_index % core_streams_.size()].stream->write(
+      core_streams_[phone_index % *lasting_stream_count_].stream->write(
           make_request("TCP " + to_string(config_.core_address), phone.route_header));
     }
   }
@@ -345,8 +329,10 @@ class LoadWorker {
   std::deque<Phone> phones_;  // Those after the first `phone_count_` only handshake.
   std::unique_ptr<net::TcpListener> core_listener_;
   std::deque<CoreStream> core_streams_;
-  std::deque<net::UdpSocket> udp_sockets_;  // The core's, or one for each client of udp_echo.
-  std::deque<net::DescriptorWatcher> udp_watchers_;
+  std::optional<std::size_t> lasting_stream_count_;  // Those that follow are closed.
+  const net::UdpSocket core_socket_ = get_value_or_exit(net::UdpSocket::bind(
+      config_.core_address, {.reuse_port = true, .receive_buffer_size = 8 << 20}));
+  std::optional<net::DescriptorWatcher> core_watcher_;
   net::UdpReceiver udp_receiver_{8192};
 
   Phase phase_;
@@ -363,20 +349,19 @@ class LoadWorker {
 
 Config load_config(const std::string& path) {
   Config config;
-  std::optional<net::TlsFiles> tls_files;
+  net::TlsFiles tls_files;
   get_value_or_exit(service::read_config_file(path, [&](const service::ConfigValue& root) {
     config.edge_address = root["edge_address"].read_address();
     config.core_address = root["core_address"].read_address();
     config.downlink_address = root["downlink_address"].read_address(config.edge_address);
-    if (root["tls"].is_present()) tls_files = service::read_tls_files(root["tls"]);
+    tls_files = service::read_tls_files(root["tls"]);
     config.thread_count = root["threads"].read_integer<std::size_t>(1, 64);
     config.connection_count = root["connections"].read_integer<std::size_t>(64, 1'000'000);
     if (config.connection_count % config.thread_count != 0) {
       root["connections"].reject(fmt::format("a multiple of threads ({})", config.thread_count));
     }
   }));
-  if (!tls_files) return config;
-  const auto credentials = get_value_or_exit(net::TlsContext::load(*tls_files));
+  const auto credentials = get_value_or_exit(net::TlsContext::load(tls_files));
   config.tls_context = load::make_tls_client_context(*credentials);
   SSL_CTX_use_certificate(
       config.tls_context.get(),

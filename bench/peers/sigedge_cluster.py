@@ -1,110 +1,142 @@
 """Measures sigedge's proxies, gateway and stores under sigedge-load, which checks every promise."""
 
+import contextlib
 import json
+import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 from harness.processes import BINARY_DIRECTORY, run_command
+from harness.waiting import wait_until
+from testbed import GENERATOR_IP, Testbed, combine_usages, format_threads, sum_cpu_time
 from workloads import (
-    GENERATOR_THREAD_COUNT, HANDSHAKE_DURATION_S, HANDSHAKES_PER_S, KEEPALIVE_INTERVAL_S,
-    MESSAGES_PER_PHONE_PER_S, SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, Settings, format_cost,
+    GENERATOR_THREAD_COUNT, HANDSHAKES_PER_PHONE_PER_S, KEEPALIVE_INTERVAL_S,
+    MESSAGES_PER_PHONE_PER_S, Result, Settings, make_mix_result,
 )
 
-Report = dict[str, Any]
+# The smallest cluster in which each phone has its three routes.
+PROXY_COUNT = 3
+ROLES = ["proxy"] * PROXY_COUNT + ["store"] * 3 + ["gateway"]
+LOAD = BINARY_DIRECTORY / "sigedge-load"
+CORE_OPTION = f"--cores={GENERATOR_IP}:5060"
+MIN_CONNECT_RATE_PER_S = 250 * GENERATOR_THREAD_COUNT
+WARM_UP_S = 3
 
-# The smallest cluster in which each proxy is also the standby of as many phones as it serves.
-PROXY_COUNT = 2
-ROLES = ["proxy", "gateway", "store"]
-MIN_CONNECT_RATE_PER_S = 500 * GENERATOR_THREAD_COUNT
 
-
-def run_scenario(
-    directory: Path, settings: Settings, *, duration_s: float, flow_count: int,
-    keepalive_interval_s: float = KEEPALIVE_INTERVAL_S, messages_per_s: float = 1,
-    handshakes_per_s: float = 0,
-) -> Report:
-    """Counts and rates are per proxy. Raise RuntimeError unless the run passes the checker."""
-    (directory / "scenario.toml").write_text(f"""
-        run.duration_s = {duration_s}
+def format_scenario(settings: Settings, phone_count: int, flow_count: int) -> str:
+    """`flow_count` phones per proxy carry the traffic of `phone_count`."""
+    messages_per_s = PROXY_COUNT * phone_count * MESSAGES_PER_PHONE_PER_S
+    handshakes_per_s = PROXY_COUNT * phone_count * HANDSHAKES_PER_PHONE_PER_S
+    return f"""
+        run.duration_s = {WARM_UP_S + settings.duration_s}
         [cluster]
         proxies = {PROXY_COUNT}
         proxy_workers = {settings.worker_count}
-        handshake_threads = {1 if handshakes_per_s else GENERATOR_THREAD_COUNT}
+        store_workers = {settings.worker_count}
+        gateway_workers = {settings.worker_count}
+        handshake_threads = {(settings.worker_count + 1) // 2}
         overrides = {json.dumps(settings.overrides)}
         [phones]
         count = {PROXY_COUNT * flow_count}
-        keepalive_interval_s = {keepalive_interval_s}
-        churn_per_s = {PROXY_COUNT * handshakes_per_s}
+        keepalive_interval_s = {KEEPALIVE_INTERVAL_S * flow_count / phone_count}
+        churn_per_s = {settings.handshake_factor * handshakes_per_s}
         rtt_ms = [20, 300]
         [traffic]
-        uplink_per_s = {PROXY_COUNT * messages_per_s / 2}
-        downlink_per_s = {PROXY_COUNT * messages_per_s / 2}
+        uplink_per_s = {messages_per_s / 2}
+        downlink_per_s = {messages_per_s / 2}
         [generator]
-        # A reply wakes its receiver, as in edge_load, and no two datagrams share a packet.
-        batch_interval_ms = 0
         phone_threads = {GENERATOR_THREAD_COUNT}
         handshake_threads = {GENERATOR_THREAD_COUNT}
         core_threads = {min(GENERATOR_THREAD_COUNT, 2)}
+        connect_concurrency = {256 * GENERATOR_THREAD_COUNT}
         [expect]
         max_undelivered = 0
-    """)
-    report_path = directory / "report.json"
-    report_path.unlink(missing_ok=True)
-    # A proxy near its capacity admits the last phones slowly, or never.
-    timeout_s = 40 + duration_s + PROXY_COUNT * flow_count / MIN_CONNECT_RATE_PER_S
-    result = run_command(
-        "timeout", timeout_s, BINARY_DIRECTORY / "sigedge-load", "run", directory / "scenario.toml",
-        "--report", report_path, expected_status=None, timeout_s=timeout_s + 120,
-    )
-    if not report_path.exists():
-        raise RuntimeError(result.stderr[-400:])
-    report: Report = json.loads(report_path.read_text())
-    if not report["passed"]:
-        raise RuntimeError((report["invalid_reasons"] + report["violations"])[0])
-    return report
+        min_all_routes_percent = 99
+    """
 
 
-def format_role_shares(report: Report) -> str:
-    total_cpu_s = sum(report[role]["cpu_s"] for role in ROLES)
-    return " ".join(f"{role} {report[role]['cpu_s'] / total_cpu_s:.0%}" for role in ROLES)
+class LoadProcess(subprocess.Popen[str]):
+    """`sigedge-load host` or `shard`, which waits for its start time."""
+
+    def __init__(self, directory: Path, name: str, verb: str, *options: str) -> None:
+        self._log_path = directory / f"{name}.log"
+        with self._log_path.open("w") as log:
+            super().__init__(
+                [LOAD, verb, "scenario.toml", "--dir=plan", f"--output={name}.record", *options],
+                cwd=directory, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True, bufsize=1)
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.terminate()
+        self.wait()
+
+    def is_ready(self) -> bool:
+        if self.poll() is not None:
+            raise RuntimeError(f"{self._log_path.name}: {self._log_path.read_text()[-400:]}")
+        return "waiting for the start time" in self._log_path.read_text()
 
 
-def measure_mix(directory: Path, settings: Settings, phone_count: int) -> str:
+def find_node_pids(supervisor_pid: int) -> list[int]:
+    """The result omits etcd."""
+    return list(map(int, run_command("pgrep", "-xP", supervisor_pid, "sigedge").stdout.split()))
+
+
+def measure_mix(directory: Path, settings: Settings, phone_count: int) -> Result:
     flow_count = min(phone_count, settings.max_flow_count or phone_count)
-    report = run_scenario(
-        directory, settings, duration_s=settings.duration_s, flow_count=flow_count,
-        keepalive_interval_s=KEEPALIVE_INTERVAL_S * flow_count / phone_count,
-        messages_per_s=phone_count * MESSAGES_PER_PHONE_PER_S,
-    )
-    proxy_time_s = PROXY_COUNT * settings.duration_s
-    core_count = sum(report[role]["cpu_s"] for role in ROLES) / proxy_time_s
-    datagrams_per_s = report["proxy"]["datagrams_received"] / proxy_time_s
-    bytes_per_phone = "+".join(str(report[role]["rss_bytes"] // report["flows"]) for role in ROLES)
-    result = (
-        f"{format_cost(phone_count, core_count, report['added_delay_ms']['p99'])}; "
-        f"{format_role_shares(report)}; {datagrams_per_s:.0f} datagrams/s; "
-        f"{bytes_per_phone} B/phone; generator lag {report['generator_lag_ms']['p99']:.1f} ms"
-    )
-    # No promise covers keepalives, so the checker accepts their loss or retransmission.
-    expected_per_s = phone_count * SIGEDGE_DATAGRAMS_PER_PHONE_PER_S
-    if not 0.9 < datagrams_per_s / expected_per_s < 1.1:
-        raise RuntimeError(f"{result}; expected {expected_per_s:.0f} datagrams/s")
+    scenario_path = directory / "scenario.toml"
+    scenario_path.write_text(format_scenario(settings, phone_count, flow_count))
+    with contextlib.ExitStack() as stack:
+        testbed = stack.enter_context(contextlib.closing(Testbed(ROLES)))
+        testbed.set_moderation(settings.moderations_us[0])
+        machines = {f"{machine.role}{index}": machine
+                    for index, machine in enumerate(testbed.machines)}
+        hosts = [f"{name}={machine.ip}/{machine.role}{'+control' * (machine.role == 'store')}"
+                 for name, machine in machines.items()]
+        run_command(LOAD, "plan", scenario_path, "--dir", directory / "plan", CORE_OPTION,
+                    "--hosts", ",".join(hosts))
+        processes = []
+        for name, machine in machines.items():
+            with machine.enter():
+                processes.append(
+                    stack.enter_context(LoadProcess(directory, name, "host", f"--host={name}")))
+        for machine, process in zip(testbed.machines, processes):
+            wait_until(process.is_ready, f"the {machine.role} is ready", 60)
+            machine.pids = find_node_pids(process.pid)
+        with testbed.enter_generator():
+            shard = stack.enter_context(
+                LoadProcess(directory, "phones", "shard", CORE_OPTION, "--index=0"))
+        wait_until(shard.is_ready, "all phones have connected",
+                   40 + PROXY_COUNT * flow_count / MIN_CONNECT_RATE_PER_S)
+
+        # A phone that connected in the storm opens its third route in a later round.
+        start_time = time.time() + 1 + 2 * KEEPALIVE_INTERVAL_S * flow_count / phone_count
+        for process in [*processes, shard]:
+            print(start_time, file=process.stdin)
+        time.sleep(start_time + WARM_UP_S - time.time())
+        first_time, first_usage = time.monotonic(), testbed.read_usage()
+        time.sleep(settings.duration_s - 0.5)
+        factor = 1 / (time.monotonic() - first_time) / PROXY_COUNT
+        usage = combine_usages((factor, testbed.read_usage()), (-factor, first_usage))
+        for process in [*processes, shard]:
+            process.wait()
+
+    run_command(LOAD, "check", scenario_path, *directory.glob("*.record"),
+                "--report", directory / "report.json", expected_status=None)
+    report = json.loads((directory / "report.json").read_text())
+    memory = "+".join(str(report[role]["rss_bytes"] // report["flows"])
+                      for role in dict.fromkeys(ROLES))
+    result = make_mix_result(
+        phone_count, f"moderation {settings.moderations_us[0]} us", sum_cpu_time(usage),
+        report["added_delay_ms"]["p99"],
+        f", generator lag {report['generator_lag_ms']['p99']:.1f} ms, {memory} B/phone"
+        + format_threads(usage))
+    if not report["passed"]:
+        reasons = report["invalid_reasons"] + report["violations"]
+        raise RuntimeError(f"{reasons[0]}; {result.text}")
     return result
 
 
-def measure_handshakes(directory: Path, settings: Settings) -> str:
-    report = run_scenario(
-        directory, settings, duration_s=HANDSHAKE_DURATION_S, flow_count=500,
-        handshakes_per_s=HANDSHAKES_PER_S,
-    )
-    handshake_count = report["handshakes_established"] - report["flows"]
-    cpu_ms = sum(report[role]["cpu_s"] for role in ROLES) * 1000
-    return f"handshake: {cpu_ms / handshake_count:.2f} ms; {format_role_shares(report)}"
-
-
-def measure_sigedge(settings: Settings, directory: Path) -> Iterator[str]:
+def measure_sigedge(settings: Settings, directory: Path) -> Iterator[Result]:
     for phone_count in settings.phone_counts:
-        yield measure_mix(directory, settings, phone_count)
-    if settings.measures_handshakes:
-        yield measure_handshakes(directory, settings)
+        (run_directory := directory / str(phone_count)).mkdir()
+        yield measure_mix(run_directory, settings, phone_count)

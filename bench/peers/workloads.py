@@ -2,38 +2,48 @@
 
 import os
 from dataclasses import dataclass
+from typing import NamedTuple
 
-GENERATOR_THREAD_COUNT = 8 if len(os.sched_getaffinity(0)) >= 16 else 1
+CPUS = sorted(os.sched_getaffinity(0))
+EDGE_CPUS = CPUS[:(len(CPUS) + 1) // 2]
+GENERATOR_CPUS = CPUS[len(CPUS) // 2:]
+GENERATOR_THREAD_COUNT = next(count for count in (8, 4, 2, 1) if count <= len(GENERATOR_CPUS))
 
 # Production has 12 million phones on 24 proxies, 50,000 messages and 4,000 handshakes a second.
 PRODUCTION_PHONE_COUNT = 500_000
 KEEPALIVE_INTERVAL_S = 30
 MESSAGES_PER_PHONE_PER_S = 2100 / PRODUCTION_PHONE_COUNT
-HANDSHAKES_PER_S = 167
+HANDSHAKES_PER_PHONE_PER_S = 167 / PRODUCTION_PHONE_COUNT
 HANDSHAKE_DURATION_S = 5
 # A storm offers more than any edge takes, so it shows the reconnections of a busy core.
 STORM_HANDSHAKES_PER_S = 5000
 STORM_DURATION_S = 0.3
-# Proxies receive on both routes: a keepalive at 98% of the interval, and 1.1 datagrams a message.
-SIGEDGE_DATAGRAMS_PER_PHONE_PER_S = 2 * (
-    1 / (0.98 * KEEPALIVE_INTERVAL_S) + 1.1 * MESSAGES_PER_PHONE_PER_S
-)
 
 
 @dataclass
 class Settings:
     phone_counts: list[int]  # Per proxy.
     worker_count: int
+    peer_worker_count: int
     connection_count: int
     max_flow_count: int | None
     duration_s: float
-    measures_handshakes: bool
-    reconnections_per_s: float
+    idle_round_count: int
+    moderations_us: list[int]
+    handshake_factor: float
+    reconnections_per_s: float | None
     overrides: list[str]
 
 
-def format_cost(phone_count: int, core_count: float, p99_ms: float) -> str:
-    """`p99_ms` is 0 for a load without messages."""
-    text = f"{phone_count / 1000:.0f}k: {core_count:.3f} cores, "
-    text += f"{phone_count / core_count / 1000:.0f}k/core"
-    return f"{text}, p99 {p99_ms:.1f} ms" if p99_ms else text
+class Result(NamedTuple):
+    text: str
+    # The remaining fields are set for the production mix.
+    phone_count: int = 0
+    core_count: float = 0
+    variant: str = ""
+
+
+def make_mix_result(phone_count: int, variant: str, core_count: float, p99_ms: float,
+                    details: str) -> Result:
+    text = f"{phone_count / 1000:.0f}k, {variant}: {core_count:.3f} cores, p99 {p99_ms:.1f} ms"
+    return Result(text + details, phone_count, core_count, variant)
