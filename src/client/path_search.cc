@@ -132,6 +132,12 @@ void PathSearch::send_verdict_discovery(PathContext& context, Carrier carrier) {
 PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carrier) {
   const bool is_on_udp = carrier.transport == Transport::kUdp;
   const bool is_early = !is_urgent_ && context.now - silent_since_ <= context.round_period * 7 / 8;
+  // No keepalive or retransmission reconnects an idle flow, so its routes take turns, and one other
+  // step follows each cycle.
+  const std::size_t turn_count =
+      is_on_udp || is_urgent_ || is_early ? 0 : std::min(context.routes.size(), kRouteCount);
+  if (turn_index_ < turn_count) return {&context.routes[turn_index_++], carrier};
+  turn_index_ = 0;
   while (true) {
     const std::size_t pass_number = step_number_ / kSteps.size();
     const Step step = kSteps[step_number_++ % kSteps.size()];
@@ -143,7 +149,8 @@ PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carri
         attempt.carrier.transport = Transport::kTcp;
       return attempt;
     }
-    attempt.route = &context.routes[(step.route_index + pass_number) % context.routes.size()];
+    const std::size_t route_index = (step.route_index + pass_number) % context.routes.size();
+    attempt.route = &context.routes[route_index];
     if (step_number_ == 1) return {&context.routes[rank_routes(context.routes)[0]], carrier};
     if (step.changes_ip_version) {
       if (is_early || !context.output.has_both_ip_versions(*attempt.route)) continue;
@@ -154,6 +161,7 @@ PathSearch::Attempt PathSearch::take_attempt(PathContext& context, Carrier carri
       if (is_on_udp ? !(is_urgent_ && context.may_try_tcp) : is_early && step_number_ > 3) continue;
       attempt.carrier.transport = get_other_transport(carrier);
     }
+    if (attempt.carrier == carrier && route_index < turn_count) continue;
     // A waiting message's retransmissions try the routes on UDP.
     if (attempt.carrier == carrier && is_on_udp && context.has_pending_messages) continue;
     return attempt;

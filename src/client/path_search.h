@@ -52,8 +52,9 @@ class PathSearch {
   std::uint16_t backoff_count_ = 0;
   std::uint8_t discovery_count_ = 0;  // Of those that remain for `verdict_address_`.
   std::uint8_t retransmission_count_ = 0;
-  bool is_urgent_ = false;  // A message waits, or the network is new.
-  bool has_round_ = false;  // One has started, and waits for a reply to the search.
+  std::uint8_t turn_index_ = 0;  // Of the route that an idle flow on TCP tries next.
+  bool is_urgent_ = false;       // A message waits, or the network is new.
+  bool has_round_ = false;       // One has started, and waits for a reply to the search.
   bool is_new_network_ = false;
   bool is_admitted_ = false;
   bool is_check_due_ = true;

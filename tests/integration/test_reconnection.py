@@ -70,14 +70,7 @@ class LateReconnectionError(Exception):
     """Unlike a failure of the set-up, this is the expected failure."""
 
 
-# The namespace's wrapper reports any failure in it as pytest's own exception.
-LATE_RECONNECTION = pytest.mark.xfail(
-    strict=False, raises=(LateReconnectionError, pytest.fail.Exception),
-    reason="the reconnection can take longer than one interval plus 5 s",
-)
-
-
-@pytest.mark.parametrize("restarts", [pytest.param(True, marks=LATE_RECONNECTION), False])
+@pytest.mark.parametrize("restarts", [True, False])
 @run_in_network_namespace
 def test_idle_tcp_phone_is_reachable_after_both_proxies_crash(start_cluster, restarts):
     cluster = start_cluster(
@@ -100,10 +93,7 @@ def test_idle_tcp_phone_is_reachable_after_both_proxies_crash(start_cluster, res
         time.sleep(6)  # The search has spent the budget.
         if restarts:
             used_proxies[0].restart()
-        try:
-            wait_for_state(phone, "connected", SHORT_INTERVAL_S + 5)
-        except TimeoutError as error:
-            raise LateReconnectionError from error
+        wait_for_state(phone, "connected", SHORT_INTERVAL_S + 5)
         complete_transaction(core, phone, binding.make_request(core))
         assert phone.get_status().handshake_count == 1
 

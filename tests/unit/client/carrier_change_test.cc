@@ -63,6 +63,31 @@ TEST(CarrierChangeTest, IdlePhoneOnTcpReconnectsSoonAfterAGapThatClosesItsConnec
   EXPECT_LT(cluster.run_until([&] { return cluster.get_status().answering_route_count != 0; }), 5s);
 }
 
+// It makes two attempts a round, and a cycle has one for each route and one more.
+TEST(CarrierChangeTest, IdlePhoneOnTcpFindsAnyRestartedProxyWithinOneCycle) {
+  constexpr Duration kInterval = 5s;
+  for (const int route_count : {2, 3}) {
+    for (int step = 0; step < 120; ++step) {
+      FakeCluster cluster;
+      cluster.keepalive_policy.interval = kInterval;
+      cluster.listed_indexes.resize(route_count);
+      cluster.max_uplink_size = 0;
+      cluster.connect_phone();
+      cluster.run_for(1min + step * 430ms);
+      for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = false;
+      for (const int index : cluster.listed_indexes) {
+        cluster.notify_stream_loss(cluster.proxies[index]);
+      }
+      cluster.run_for(1s + step * 300ms);
+      FakeCluster::Proxy& proxy = cluster.proxies[step % route_count];
+      FakeCluster::restart_proxy(proxy);
+      EXPECT_LT(cluster.run_until([&] { return cluster.can_reach_phone(proxy); }),
+                (route_count + 1) * kInterval / 2 + 1s)
+          << "route_count=" << route_count << " step=" << step;
+    }
+  }
+}
+
 TEST(CarrierChangeTest, BusyPhoneMovesToTcpWhenTheMtuShrinks) {
   for (Duration period = 100ms; period < 3s; period += 170ms) {
     FakeCluster cluster;
