@@ -30,7 +30,7 @@ Result<> write_data_set(const DataSet& data_set) {
     store::Commit commit;
     do {
       const SealedRecord& record = commit.records.emplace_back(data_set.get_record(number++));
-      commit.digests[store::get_bucket(record.flow_id)].add_digest(
+      commit.digests[store::get_home_bucket(record)].add_digest(
           store::compute_record_digest(record));
     } while ((data_set.record_count - number) % kRecordsPerSlot != 0);
     std::ranges::sort(commit.records, {}, &SealedRecord::flow_id);
@@ -54,6 +54,8 @@ SealedRecord generate_record(std::uint64_t number, ClusterTime created_at) {
     writer.write_u64(word ^ word >> 31);
   }
   ByteWriter(bytes).write_u16(static_cast<std::uint16_t>(to_creation_slot(created_at)));
+  // Format 1, and a key of cell 0.
+  ByteWriter(std::span(bytes).last(kContentSize)).write_u16(0x0100);
   return {{copy_prefix<FlowId::kSize>(bytes)},
           created_at + kRecordLifetime,
           copy_bytes(ByteView(bytes).last(kContentSize))};

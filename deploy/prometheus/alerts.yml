@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes. Check its disk, and that it reaches etcd."
 
+      - alert: SigedgeCopyLag
+        expr: sigedge_store_copy_lag_seconds > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The partner cell lacks the newest records of {{ $labels.instance }}. Check the link to the partner, and its stores."
+
       - alert: SigedgeStateNotWritable
         expr: sigedge_state_writable == 0
         for: 1m

@@ -142,6 +142,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: sigedge_store_copy_lag_seconds{instance="a"}
+        values: 0+60x30
+      - series: sigedge_store_copy_lag_seconds{instance="b"}
+        values: 1x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SigedgeCopyLag", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - series: sigedge_state_writable{instance="a"}
         values: 0x30
       - series: sigedge_state_writable{instance="b"}

@@ -50,6 +50,11 @@ void read_certificate_fields(ByteReader& reader, FlowRecord& record) {
 
 }  // namespace
 
+KeyId get_record_key_id(const SealedRecord& sealed) {
+  ByteReader content(sealed.content);
+  return content.read_u8() == kRecordFormatVersion ? content.read_u16() : 0;
+}
+
 Result<> validate_identity(std::string_view identity) {
   if (identity.empty() || identity.size() > kMaxIdentitySize) {
     return make_error("identity has {} bytes, expected 1 to {}", identity.size(), kMaxIdentitySize);

@@ -38,6 +38,9 @@ struct SealedRecord {
   friend bool operator==(const SealedRecord&, const SealedRecord&) = default;
 };
 
+// Returns the ID of the key that sealed `sealed`, or 0 if its format is unknown.
+KeyId get_record_key_id(const SealedRecord& sealed);
+
 // Accepts 1 to kMaxIdentitySize bytes without control characters.
 Result<> validate_identity(std::string_view identity);
 

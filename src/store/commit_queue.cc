@@ -7,9 +7,10 @@ const SealedRecord* CommitQueue::Batch::find_record(const FlowId& flow_id) const
   return entry == indexes.end() ? nullptr : &commit->records[entry->second];
 }
 
-CommitQueue::CommitQueue(Storage& storage, const std::map<BucketId, RangeDigest>& stored_digests)
+CommitQueue::CommitQueue(Storage& storage, const BucketDigests& stored_digests)
     : storage_(storage) {
-  for (const auto& [bucket, digest] : stored_digests) index_.set_bucket_digest(bucket, digest);
+  for (const auto& [key, digest] : stored_digests)
+    index_.get_tree(key.home).set_bucket_digest(key.bucket, digest);
 }
 
 std::vector<CommitQueue::Insertion> CommitQueue::insert_records(std::vector<SealedRecord> records) {
@@ -58,7 +59,8 @@ void CommitQueue::group_changes(const std::function<void()>& make_changes) {
   start_next_commit();
 }
 
-void CommitQueue::delete_expired_segment(ClusterTime cutoff) {
+void CommitQueue::delete_expired_segment(ClusterTime cutoff, CellId local_cell) {
+  local_cell_ = local_cell;
   expiry_cutoff_ = cutoff;
   start_next_commit();
 }
@@ -77,7 +79,7 @@ void CommitQueue::detect_stall(MonotonicTime now) {
   is_stalled_ |= running_->is_late;
 }
 
-void CommitQueue::handle_commit(bool is_durable) {
+std::shared_ptr<const Commit> CommitQueue::handle_commit(bool is_durable) {
   SIGEDGE_CHECK(running_.has_value());
   Batch finished = *std::exchange(running_, std::nullopt);
   const Commit& commit = *finished.commit;
@@ -85,7 +87,8 @@ void CommitQueue::handle_commit(bool is_durable) {
   is_stalled_ = finished.is_late;
   if (is_durable) {
     if (commit.expired_segment) index_.erase_segment(*commit.expired_segment);
-    for (const auto& [bucket, digest] : commit.digests) index_.set_bucket_digest(bucket, digest);
+    for (const auto& [key, digest] : commit.digests)
+      index_.get_tree(key.home).set_bucket_digest(key.bucket, digest);
   } else {
     // A callback of the open batch may be waiting for a duplicate of a record that just failed.
     for (Callback& callback : open_.callbacks) finished.callbacks.push_back(std::move(callback));
@@ -93,12 +96,14 @@ void CommitQueue::handle_commit(bool is_durable) {
   }
   start_next_commit();
   for (const Callback& callback : finished.callbacks) callback(is_durable);
+  return finished.commit;
 }
 
 void CommitQueue::start_next_commit() {
   if (running_ || is_grouping_) return;
   const std::optional<ClusterTime> cutoff = std::exchange(expiry_cutoff_, std::nullopt);
-  if (const auto segment = cutoff ? index_.find_expired_segment(*cutoff) : std::nullopt) {
+  if (const auto segment =
+          cutoff ? index_.find_expired_segment(*cutoff, local_cell_) : std::nullopt) {
     running_ = Batch();
     running_->commit->expired_segment = segment;
   } else if (open_.has_changes()) {
@@ -108,9 +113,9 @@ void CommitQueue::start_next_commit() {
   }
   Commit& commit = *running_->commit;
   for (const SealedRecord& record : commit.records) {
-    const BucketId bucket = get_bucket(record.flow_id);
-    const auto [entry, is_first] = commit.digests.try_emplace(bucket);
-    if (is_first) entry->second = index_.get_bucket_digest(bucket);
+    const HomeBucket key = get_home_bucket(record);
+    const auto [entry, is_first] = commit.digests.try_emplace(key);
+    if (is_first) entry->second = index_.get_tree(key.home).get_bucket_digest(key.bucket);
     entry->second.add_digest(compute_record_digest(record));
   }
   storage_.start_commit(running_->commit);

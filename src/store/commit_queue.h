@@ -24,7 +24,7 @@ class CommitQueue {
   using Callback = std::function<void(bool is_durable)>;
 
   // `storage` must outlive the queue.
-  CommitQueue(Storage& storage, const std::map<BucketId, RangeDigest>& stored_digests);
+  CommitQueue(Storage& storage, const BucketDigests& stored_digests);
 
   std::vector<Insertion> insert_records(std::vector<SealedRecord> records);
   void insert_map(std::shared_ptr<const PartitionMap> map);
@@ -33,16 +33,16 @@ class CommitQueue {
   void commit_changes(Callback callback);
   // No commit starts while `make_changes` runs.
   void group_changes(const std::function<void()>& make_changes);
-  // Before the next batch, deletes one segment whose records all expired before `cutoff`, if any.
-  void delete_expired_segment(ClusterTime cutoff);
+  // Before the next batch, deletes the segment of DigestIndex::find_expired_segment(), if any.
+  void delete_expired_segment(ClusterTime cutoff, CellId local_cell);
   // Commits a batch even if it is empty, to update is_writable().
   void probe_disk();
 
   // Call it periodically, to update is_stalled().
   void detect_stall(MonotonicTime now);
 
-  // The running commit has ended.
-  void handle_commit(bool is_durable);
+  // The running commit has ended. Returns it.
+  std::shared_ptr<const Commit> handle_commit(bool is_durable);
 
   [[nodiscard]] const DigestIndex& get_index() const { return index_; }
   [[nodiscard]] std::size_t get_queued_record_count() const { return open_.indexes.size(); }
@@ -72,6 +72,7 @@ class CommitQueue {
   Batch open_;
   std::optional<Batch> running_;
   std::optional<ClusterTime> expiry_cutoff_;
+  CellId local_cell_{};
   bool is_grouping_ = false;
   bool is_writable_ = true;
   bool is_stalled_ = false;

@@ -22,6 +22,8 @@ Result<StoreConfig> load_store_config(const std::string& path) {
     config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);
     config.batch_interval =
         root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
+    config.guest_records_per_s = root["guest_records_per_s"].read_integer<std::int64_t>(
+        1000, 10'000'000, config.guest_records_per_s);
 
     DiskOptions& disk = config.disk;
     disk.data_directory = root["data_directory"].read_path();

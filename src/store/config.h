@@ -16,6 +16,8 @@ struct StoreConfig {
   std::size_t reader_count = 32;
   // Of the workers; see net::EventLoop::set_batch_interval().
   Duration batch_interval = 2ms;
+  // What this store accepts from each guest cell.
+  std::int64_t guest_records_per_s = 10'000;
   ReplicaOptions replica;
   DiskOptions disk;
 };

@@ -18,18 +18,21 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
                                    control::RecordServer admin_records, Duration batch_interval,
                                    const DiskStorage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
+                                   const SharedValue<CellMap>& cell_map, GuestPacer& guest_pacer,
                                    ReaderPool& readers, WriteBatcher& writes, StoreMetrics& metrics,
                                    ForwardRequests forward_requests)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn,
-               .fallback_alpns = {control::kRecordAlpn, control::kLegacyFetchAlpn},
+               .fallback_alpns = {kCopyAlpn, control::kRecordAlpn, control::kLegacyFetchAlpn},
                .extra_roles_by_alpn = {{control::kRecordAlpn, net::NodeRole::kGateway},
                                        {control::kRecordAlpn, net::NodeRole::kListener},
                                        {control::kLegacyFetchAlpn, net::NodeRole::kGateway}}},
       admin_records_(std::make_shared<control::RecordServer>(std::move(admin_records))),
       storage_(storage),
       snapshot_(snapshot),
+      cell_map_(cell_map),
+      guest_pacer_(guest_pacer),
       readers_(readers),
       writes_(writes),
       metrics_(metrics),
@@ -56,17 +59,30 @@ void ConnectionWorker::post_reply(ConnectionId connection_id, Bytes message) {
 
 void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescriptor socket) {
   Connection& connection = connections_[connection_id];
-  const auto on_open = [&connection](const net::CertificateInfo& peer) {
+  const auto on_open = [this, connection_id, &connection](const net::CertificateInfo& peer) {
     connection.role = peer.role;
     connection.peer_name = peer.identity;
+    const std::shared_ptr<const CellMap> cell_map = cell_map_.get_value();
+    connection.cell = cell_map->get_local_cell().id;
+    for (const Cell& cell : cell_map->get_cells()) {
+      if (std::ranges::count(cell.stores, peer.identity, &CellNode::name) > 0)
+        connection.cell = cell.id;
+    }
+    if (connection.channel->get_alpn() == kCopyAlpn)
+      open_guest_connection(connection_id, connection);
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
     const std::string_view alpn = connection.channel->get_alpn();
+    if (alpn == kCopyAlpn) return handle_guest_message(connection_id, connection, message);
     if (alpn == kStoreAlpn) {
+      const bool is_proxy = connection.role == net::NodeRole::kProxy;
       // The proxy can have been excluded while this store was stopped.
-      if (connection.role == net::NodeRole::kProxy && !snapshot_.get_value()->knows_exclusions)
+      if (is_proxy && !snapshot_.get_value()->knows_exclusions)
         return remove_connection(connection_id);
-      return handle_message(connection_id, connection, message);
+      const Requester requester = is_proxy ? Requester::kClient : Requester::kStore;
+      return dispatch_request(connection_id,
+                              decode_permitted_request(message, requester, connection.peer_name),
+                              message.size());
     }
     (*admin_records_)({connection.peer_name, *connection.role}, alpn, message,
                       [this, connection_id, server = std::weak_ptr(admin_records_)](Bytes reply) {
@@ -89,11 +105,46 @@ void ConnectionWorker::remove_connection(ConnectionId connection_id) {
   connections_.erase(connection_id);
 }
 
-void ConnectionWorker::handle_message(ConnectionId connection_id, const Connection& connection,
-                                      ByteView message) {
-  const bool is_proxy = connection.role == net::NodeRole::kProxy;
-  std::optional<Request> request = decode_permitted_request(
-      message, is_proxy ? Requester::kClient : Requester::kStore, connection.peer_name);
+// Each guest store has one connection here, which is not read before its cell's turn.
+void ConnectionWorker::open_guest_connection(ConnectionId connection_id, Connection& connection) {
+  const auto previous = std::ranges::find_if(connections_, [&](const auto& entry) {
+    return entry.first != connection_id && entry.second.resume_timer &&
+           entry.second.peer_name == connection.peer_name;
+  });
+  if (previous != connections_.end()) remove_connection(previous->first);
+  connection.resume_timer.emplace(thread_.get_loop(),
+                                  [&connection] { connection.channel->set_read_paused(false); });
+  pace_guest(connection, 0, 0);
+}
+
+void ConnectionWorker::handle_guest_message(ConnectionId connection_id, Connection& connection,
+                                            ByteView message) {
+  if (connection.role != net::NodeRole::kStore ||
+      !cell_map_.get_value()->is_guest_cell(connection.cell)) {
+    service::log_warning(
+        "copies rejected: the peer is no store of a cell whose partner is this cell",
+        {{"peer", connection.peer_name}});
+    return remove_connection(connection_id);
+  }
+  if (!snapshot_.get_value()->knows_exclusions) return remove_connection(connection_id);
+  std::optional<Request> request = decode_guest_request(message, connection.cell);
+  const auto* copy = request ? std::get_if<CopyRequest>(&request->body) : nullptr;
+  pace_guest(connection, message.size(), copy != nullptr ? copy->records.size() : 0);
+  dispatch_request(connection_id, std::move(request), message.size());
+}
+
+void ConnectionWorker::pace_guest(Connection& connection, std::size_t size,
+                                  std::size_t record_count) {
+  const MonotonicTime now = net::read_monotonic_time();
+  const MonotonicTime resume_at =
+      guest_pacer_.charge_message(now, connection.cell, size, record_count);
+  if (resume_at <= now) return;
+  connection.channel->set_read_paused(true);
+  connection.resume_timer->start_at(resume_at);
+}
+
+void ConnectionWorker::dispatch_request(ConnectionId connection_id, std::optional<Request> request,
+                                        std::size_t size) {
   if (!request) return metrics_.invalid_requests.increment();
   if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
     handle_reads(connection_id, *request, *reads);
@@ -107,7 +158,7 @@ void ConnectionWorker::handle_message(ConnectionId connection_id, const Connecti
     send_reply(connection_id, encode_reply(*reply));
   } else {
     replica_requests_.push_back({connection_id, *std::move(request)});
-    replica_request_size_ += message.size();
+    replica_request_size_ += size;
   }
   flush_task_.schedule();
 }

@@ -7,6 +7,7 @@
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
 #include "store/disk_storage.h"
+#include "store/guest_pacer.h"
 #include "store/reader_pool.h"
 #include "store/shared_value.h"
 #include "store/store_metrics.h"
@@ -26,6 +27,7 @@ class ConnectionWorker {
   ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
                    control::RecordServer admin_records, Duration batch_interval,
                    const DiskStorage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
+                   const SharedValue<CellMap>& cell_map, GuestPacer& guest_pacer,
                    ReaderPool& readers, WriteBatcher& writes, StoreMetrics& metrics,
                    ForwardRequests forward_requests);
   ~ConnectionWorker();
@@ -39,11 +41,17 @@ class ConnectionWorker {
     std::optional<net::MessageChannel> channel;
     std::optional<net::NodeRole> role;  // Set once the channel is open.
     std::string peer_name;
+    CellId cell{};
+    std::optional<net::Timer> resume_timer;  // Only for kCopyAlpn.
   };
 
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
   void remove_connection(ConnectionId connection_id);
-  void handle_message(ConnectionId connection_id, const Connection& connection, ByteView message);
+  void open_guest_connection(ConnectionId connection_id, Connection& connection);
+  void handle_guest_message(ConnectionId connection_id, Connection& connection, ByteView message);
+  void pace_guest(Connection& connection, std::size_t size, std::size_t record_count);
+  void dispatch_request(ConnectionId connection_id, std::optional<Request> request,
+                        std::size_t size);
   void handle_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
   void submit_queries(std::vector<ReceivedRequest> queries);
   void flush_reads();
@@ -58,6 +66,8 @@ class ConnectionWorker {
   std::shared_ptr<control::RecordServer> admin_records_;
   const DiskStorage& storage_;
   const SharedValue<ReplicaSnapshot>& snapshot_;
+  const SharedValue<CellMap>& cell_map_;
+  GuestPacer& guest_pacer_;
   ReaderPool& readers_;
   WriteBatcher& writes_;
   StoreMetrics& metrics_;

@@ -10,7 +10,13 @@ RangeDigest compute_record_digest(const SealedRecord& record) {
           .max_expires_at = record.expires_at};
 }
 
-void DigestIndex::set_bucket_digest(BucketId bucket, const RangeDigest& digest) {
+ClusterTime get_slot_time(const ChildDigest& slot) {
+  const FlowId flow_id = get_first_flow_id(slot.range.prefix * kPartitionCount);
+  return ClusterTime(get_creation_slot(flow_id, slot.digest.max_expires_at) *
+                     kCreationSlotDuration);
+}
+
+void DigestTree::set_bucket_digest(BucketId bucket, const RangeDigest& digest) {
   const std::size_t partition_index = bucket % kPartitionCount;
   const RangeDigest old = std::exchange(slots_[bucket / kPartitionCount][partition_index], digest);
   segments_[bucket / kBucketsPerSegment][partition_index].add_digest(
@@ -19,19 +25,19 @@ void DigestIndex::set_bucket_digest(BucketId bucket, const RangeDigest& digest) 
        .max_expires_at = digest.max_expires_at});
 }
 
-void DigestIndex::erase_segment(SegmentId segment) {
+void DigestTree::erase_segment(SegmentId segment) {
   segments_.erase(segment);
   slots_.erase(slots_.lower_bound(segment * kSlotsPerSegment),
                slots_.lower_bound((segment + 1) * kSlotsPerSegment));
 }
 
-RangeDigest DigestIndex::get_bucket_digest(BucketId bucket) const {
+RangeDigest DigestTree::get_bucket_digest(BucketId bucket) const {
   const auto row = slots_.find(bucket / kPartitionCount);
   return row == slots_.end() ? RangeDigest{} : row->second[bucket % kPartitionCount];
 }
 
-std::vector<ChildDigest> DigestIndex::get_children(const KeyRange& range,
-                                                   const PartitionSet& partitions) const {
+std::vector<ChildDigest> DigestTree::get_children(const KeyRange& range,
+                                                  const PartitionSet& partitions) const {
   std::vector<ChildDigest> children;
   const auto add_rows = [&](RangeLevel level, const Rows& rows, std::uint32_t row_count) {
     const auto end = rows.lower_bound((range.prefix + 1) * row_count);
@@ -51,34 +57,25 @@ std::vector<ChildDigest> DigestIndex::get_children(const KeyRange& range,
   return children;
 }
 
-std::optional<SegmentId> DigestIndex::find_expired_segment(ClusterTime cutoff) const {
-  for (const ChildDigest& segment : get_children({}, PartitionSet().set())) {
-    if (segment.digest.max_expires_at < cutoff) return segment.range.prefix;
-  }
-  return std::nullopt;
-}
-
-ClusterTime DigestIndex::find_latest_creation_time() const {
-  CreationSlot latest_slot = 0;
+ClusterTime DigestTree::find_latest_creation_time() const {
+  ClusterTime latest_time;
   for (const ChildDigest& segment : get_children({}, PartitionSet().set())) {
     const auto& [slot, digests] =
         *std::prev(slots_.lower_bound((segment.range.prefix + 1) * kSlotsPerSegment));
-    const ClusterTime expires_at =
-        std::ranges::max(digests, {}, &RangeDigest::max_expires_at).max_expires_at;
-    const FlowId flow_id = get_first_flow_id(slot * kPartitionCount);
-    latest_slot = std::max(latest_slot, get_creation_slot(flow_id, expires_at));
+    const RangeDigest digest = std::ranges::max(digests, {}, &RangeDigest::max_expires_at);
+    latest_time = std::max(latest_time, get_slot_time({{RangeLevel::kSlot, slot}, digest}));
   }
-  return ClusterTime(latest_slot * kCreationSlotDuration);
+  return latest_time;
 }
 
-ClusterTime DigestIndex::find_latest_expiry_time() const {
+RangeDigest DigestTree::compute_total() const {
   RangeDigest total;
   for (const ChildDigest& segment : get_children({}, PartitionSet().set()))
     total.add_digest(segment.digest);
-  return total.max_expires_at;
+  return total;
 }
 
-std::uint64_t DigestIndex::count_records(const PartitionSet& partitions, ClusterTime cutoff) const {
+std::uint64_t DigestTree::count_records(const PartitionSet& partitions, ClusterTime cutoff) const {
   std::uint64_t record_count = 0;
   for (const auto& [slot, digests] : slots_) {
     for (std::size_t index = 0; index < kPartitionCount; ++index) {
@@ -87,6 +84,49 @@ std::uint64_t DigestIndex::count_records(const PartitionSet& partitions, Cluster
       }
     }
   }
+  return record_count;
+}
+
+std::optional<SegmentId> DigestIndex::find_expired_segment(ClusterTime cutoff,
+                                                           CellId local_cell) const {
+  std::map<SegmentId, bool> is_needed;
+  for (const DigestTree& tree : trees_) {
+    const Duration margin = &tree == &get_tree(local_cell) ? 0s : kMaxCellClockDifference;
+    for (const ChildDigest& segment : tree.get_children({}, PartitionSet().set()))
+      is_needed[segment.range.prefix] |= segment.digest.max_expires_at + margin >= cutoff;
+  }
+  const auto entry =
+      std::ranges::find_if(is_needed, [](const auto& other) { return !other.second; });
+  return entry == is_needed.end() ? std::nullopt : std::optional(entry->first);
+}
+
+void DigestIndex::erase_segment(SegmentId segment) {
+  for (DigestTree& tree : trees_) tree.erase_segment(segment);
+}
+
+RangeDigest DigestIndex::get_bucket_digest(BucketId bucket) const {
+  RangeDigest total;
+  for (const DigestTree& tree : trees_) total.add_digest(tree.get_bucket_digest(bucket));
+  return total;
+}
+
+std::vector<ChildDigest> DigestIndex::get_children(const KeyRange& range,
+                                                   const PartitionSet& partitions) const {
+  std::vector<ChildDigest> children;
+  for (const DigestTree& tree : trees_) {
+    for (const ChildDigest& child : tree.get_children(range, partitions)) {
+      auto position = std::ranges::lower_bound(children, child.range, {}, &ChildDigest::range);
+      if (position == children.end() || position->range != child.range)
+        position = children.insert(position, {child.range});
+      position->digest.add_digest(child.digest);
+    }
+  }
+  return children;
+}
+
+std::uint64_t DigestIndex::count_records(const PartitionSet& partitions, ClusterTime cutoff) const {
+  std::uint64_t record_count = 0;
+  for (const DigestTree& tree : trees_) record_count += tree.count_records(partitions, cutoff);
   return record_count;
 }
 

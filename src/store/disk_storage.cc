@@ -19,8 +19,8 @@ std::filesystem::path get_quarantine_path(const std::string& data_directory) {
 }
 
 // As check_free_space(), but first deletes a quarantined database if its space is needed.
-Result<> reclaim_free_space(const DiskOptions& options) {
-  if (check_free_space(options)) return {};
+Result<std::uint64_t> reclaim_free_space(const DiskOptions& options) {
+  if (auto free_byte_count = check_free_space(options)) return free_byte_count;
   std::error_code error;
   if (std::filesystem::remove_all(get_quarantine_path(options.data_directory), error) > 0 &&
       !error) {
@@ -78,9 +78,10 @@ void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
 
 bool DiskStorage::run_commit(const Commit& commit) {
   if (get_fault()) return false;
-  if (const Result<> has_space = reclaim_free_space(options_);
-      !has_space && !commit.is_maintenance()) {
-    service::log_warning("store refuses writes", {{"error", has_space.error()}});
+  const Result<std::uint64_t> free_byte_count = reclaim_free_space(options_);
+  free_byte_count_ = free_byte_count ? *free_byte_count : 0;
+  if (!free_byte_count && !commit.is_maintenance()) {
+    service::log_warning("store refuses writes", {{"error", free_byte_count.error()}});
     return false;
   }
   const DatabaseResult<> written = database_->write_commit(commit);
@@ -131,13 +132,13 @@ DiskStorage::Read DiskStorage::make_scan(const FlowId& first, std::size_t max_co
   };
 }
 
-Result<> check_free_space(const DiskOptions& options) {
+Result<std::uint64_t> check_free_space(const DiskOptions& options) {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(options.data_directory, error);
   if (error) return make_error("cannot examine {}: {}", options.data_directory, error.message());
   const std::uintmax_t reserve =
       std::min(options.min_free_bytes, space.capacity / kMaxReserveDivisor);
-  if (space.available > reserve) return {};
+  if (space.available > reserve) return space.available - reserve;
   return make_error("data_directory {} has {} free bytes, expected more than {}",
                     options.data_directory, space.available, reserve);
 }

@@ -25,6 +25,7 @@ class DiskStorage final : public Storage {
   [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(const FlowId& first,
                                                               std::size_t max_count) const override;
   [[nodiscard]] bool has_read_error() const override { return failed_repeat_count_ > 0; }
+  [[nodiscard]] std::uint64_t get_free_byte_count() const override { return free_byte_count_; }
   void start_commit(std::shared_ptr<const Commit> commit) override;
 
   // Returns the error after which the database must be opened again. Until then every commit fails,
@@ -49,6 +50,7 @@ class DiskStorage final : public Storage {
   mutable SharedValue<std::optional<DatabaseError>> fault_;
   mutable SharedValue<Read> failed_read_;  // Empty unless a read has had an I/O error.
   std::atomic<int> failed_repeat_count_ = 0;
+  std::atomic<std::uint64_t> free_byte_count_ = UINT64_MAX;
   FlowId scrub_position_;
   MonotonicTime commit_started_at_;
   net::LoopThread commit_thread_{"store-commit"};
@@ -56,8 +58,8 @@ class DiskStorage final : public Storage {
   std::optional<net::Timer> scrub_timer_;
 };
 
-// Fails if the free space of the data directory is below the reserve.
-Result<> check_free_space(const DiskOptions& options);
+// Fails if the free space of the data directory is below the reserve, and else returns the excess.
+Result<std::uint64_t> check_free_space(const DiskOptions& options);
 
 // Moves the closed database to the subdirectory "quarantine", replacing an earlier one.
 Result<> quarantine_database(const std::string& data_directory);

@@ -24,14 +24,14 @@ class ExpiryClock {
 
   // `wall_offset` is given only if the time is established, and then verifies a step.
   void follow_offset(MonotonicTime now, Duration offset, std::optional<Duration> wall_offset,
-                     const DigestIndex& records) {
+                     const DigestTree& records) {
     if (!offset_ && !wall_offset) return;
     if (!offset_) *this = ExpiryClock(now, records.find_latest_creation_time());
     const bool is_verified = wall_offset && offset - *wall_offset <= kMaxStep;
     if (offset_ && offset - *offset_ > kMaxStep && !is_verified) {
       if (!step_at_)
-        step_at_ =
-            now + std::min(records.find_latest_expiry_time() - get_time(now), kMaxFlowLifetime);
+        step_at_ = now + std::min(records.compute_total().max_expires_at - get_time(now),
+                                  kMaxFlowLifetime);
       if (now < *step_at_) return;
     }
     step_at_.reset();

@@ -6,7 +6,10 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
+#include "protocol/cell_map.h"
+#include "protocol/flow_record.h"
 #include "protocol/partition_map.h"
 
 namespace sigedge::store {
@@ -43,6 +46,22 @@ inline FlowId get_first_flow_id(BucketId bucket) {
   return flow_id;
 }
 
+inline CellId get_record_home(const SealedRecord& record) {
+  return get_key_cell(get_record_key_id(record));
+}
+
+// The records of one home in one bucket.
+struct HomeBucket {
+  CellId home{};
+  BucketId bucket = 0;
+
+  friend auto operator<=>(const HomeBucket&, const HomeBucket&) = default;
+};
+
+inline HomeBucket get_home_bucket(const SealedRecord& record) {
+  return {get_record_home(record), get_bucket(record.flow_id)};
+}
+
 // Summarizes a set of records, whatever the order in which they were added.
 struct RangeDigest {
   std::uint64_t record_count = 0;
@@ -56,5 +75,7 @@ struct RangeDigest {
   }
   friend bool operator==(const RangeDigest&, const RangeDigest&) = default;
 };
+
+using BucketDigests = std::map<HomeBucket, RangeDigest>;
 
 }  // namespace sigedge::store

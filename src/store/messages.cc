@@ -30,6 +30,12 @@ auto tie_fields(T& value) {
     return std::tie();
   } else if constexpr (std::same_as<Type, SavedMapReply>) {
     return std::tie(value.saved_map_version);
+  } else if constexpr (std::same_as<Type, CopyRequest>) {
+    return std::tie(value.id, value.records);
+  } else if constexpr (std::same_as<Type, CopyReply>) {
+    return std::tie(value.id, value.is_stored);
+  } else if constexpr (std::same_as<Type, CopyStatus>) {
+    return std::tie(value.partner, value.eligible, value.assigned, value.lag);
   } else if constexpr (std::same_as<Type, Reply>) {
     return std::tie(value.map_version, value.request_sent_at, value.body);
   } else if constexpr (std::same_as<Type, StatusReply>) {
@@ -57,6 +63,7 @@ auto tie_fields(T& value) {
 
 constexpr std::uint8_t kTimeOriginExtension = 1;
 constexpr std::uint8_t kTimeGenerationExtension = 3;
+constexpr std::uint8_t kCopyStatusExtension = 4;
 
 // Returns null unless `message` is a status request or reply.
 template <typename Message>
@@ -87,6 +94,8 @@ class MessageEncoder {
   void write_value(bool value) { writer_.write_u8(value ? 1 : 0); }
   void write_value(std::uint64_t value) { writer_.write_u64(value); }
   void write_value(Outcome outcome) { writer_.write_u8(static_cast<std::uint8_t>(outcome)); }
+  void write_value(CellId cell) { writer_.write_u8(static_cast<std::uint8_t>(cell)); }
+  void write_value(Duration duration) { write_value(ClusterTime(duration)); }
   void write_value(ClusterTime time) { writer_.write_time(time); }
   void write_value(MonotonicTime time) { write_value(ClusterTime(time.time_since_epoch())); }
   void write_value(const FlowId& flow_id) { writer_.write_bytes(flow_id.bytes); }
@@ -147,8 +156,7 @@ class MessageDecoder {
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
   // Skips unknown types.
-  TimeLabel read_extensions() {
-    TimeLabel label;
+  void read_extensions(TimeLabel& label, std::optional<CopyStatus>& copy_status) {
     while (reader_.is_valid() && reader_.has_remaining()) {
       const std::uint8_t type = reader_.read_u8();
       MessageDecoder value(reader_.read_bytes(reader_.read_u32()));
@@ -156,12 +164,13 @@ class MessageDecoder {
         value.read_value(label.origin.emplace());
       } else if (type == kTimeGenerationExtension) {
         value.read_value(label.generation.emplace());
+      } else if (type == kCopyStatusExtension) {
+        value.read_value(copy_status.emplace());
       } else {
         continue;
       }
       if (!value.is_complete()) reader_.set_failed();
     }
-    return label;
   }
 
   void read_value(Bytes& bytes) { bytes = copy_bytes(reader_.read_bytes(reader_.read_u32())); }
@@ -170,6 +179,8 @@ class MessageDecoder {
   }
   void read_value(bool& value) { value = read_at_most(1) != 0; }
   void read_value(std::uint64_t& value) { value = reader_.read_u64(); }
+  void read_value(CellId& cell) { cell = CellId{read_at_most(kMaxCellCount - 1)}; }
+  void read_value(Duration& duration) { duration = reader_.read_time().time_since_epoch(); }
   void read_value(ClusterTime& time) { time = reader_.read_time(); }
   void read_value(FlowId& flow_id) { flow_id = FlowId::read_from(reader_); }
   void read_value(PartitionSet& partitions) { partitions = reader_.read_u64(); }
@@ -255,6 +266,8 @@ Bytes encode_message(const Message& message) {
   if (const auto* status = find_status(message)) {
     encoder.write_extension(kTimeOriginExtension, status->label.origin);
     encoder.write_extension(kTimeGenerationExtension, status->label.generation);
+    if constexpr (std::same_as<Message, Reply>)
+      encoder.write_extension(kCopyStatusExtension, status->copy_status);
   }
   return encoded;
 }
@@ -264,8 +277,13 @@ std::optional<Message> decode_message(ByteView encoded) {
   MessageDecoder decoder(encoded);
   Message message;
   decoder.read_value(message);
-  TimeLabel label = decoder.read_extensions();
-  if (auto* status = find_status(message)) status->label = std::move(label);
+  TimeLabel label;
+  std::optional<CopyStatus> copy_status;
+  decoder.read_extensions(label, copy_status);
+  if (auto* status = find_status(message)) {
+    status->label = std::move(label);
+    if constexpr (std::same_as<Message, Reply>) status->copy_status = copy_status;
+  }
   if (!decoder.is_complete()) return std::nullopt;
   return message;
 }

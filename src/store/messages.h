@@ -15,10 +15,14 @@
 namespace sigedge::store {
 
 inline constexpr const char* kStoreAlpn = "sigedge-store/2";
+// From a store to the stores of its cell's partner.
+inline constexpr const char* kCopyAlpn = "sigedge-copy/1";
 
 inline constexpr Duration kOperationTimeout = timing::kStoreOperationTimeout;
 // Requests find a failed store sooner than heartbeats would, so an idle client asks rarely.
 inline constexpr Duration kClientStatusInterval = 10s;
+// For a reply from the partner, which paces its reading.
+inline constexpr Duration kCopyTimeout = 10s;
 // The most records, flow IDs or digests in one message.
 inline constexpr std::size_t kMaxBatchSize = 1024;
 
@@ -78,13 +82,22 @@ struct SavedMapRequest {
   static constexpr std::uint8_t kTag = 6;
 };
 
+// Only a guest cell's store may send it. The receiver writes the records to their replicas.
+struct CopyRequest {
+  static constexpr std::uint8_t kTag = 7;
+
+  RequestId id = 0;
+  std::vector<SealedRecord> records;
+};
+
 struct Request {
   using Body = std::variant<StatusRequest, WriteRequest, ReadRequest, MapOffer, DigestRequest,
-                            FetchRequest, SavedMapRequest>;
+                            FetchRequest, SavedMapRequest, CopyRequest>;
 
   std::uint64_t map_version = 0;
   MonotonicTime sent_at;
   Body body;
+  std::optional<CellId> guest_cell;  // Not encoded: the requester's, if it is of another cell.
 };
 
 struct ReplicaStatus {
@@ -98,13 +111,22 @@ struct ReplicaStatus {
   friend bool operator==(const ReplicaStatus&, const ReplicaStatus&) = default;
 };
 
+// What a store does for its cell's copies in the partner.
+struct CopyStatus {
+  CellId partner{};
+  PartitionSet eligible;  // It could be their sender.
+  PartitionSet assigned;  // It is their sender.
+  Duration lag{};         // The highest of `assigned`.
+};
+
 struct StatusReply {
   static constexpr std::uint8_t kTag = 0;
 
   ReplicaStatus status;
   ClusterTime time;
   std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
-  TimeLabel label;                          // In extensions.
+  TimeLabel label;                          // In extensions, as the next one.
+  std::optional<CopyStatus> copy_status;
 };
 
 enum class Outcome : std::uint8_t {
@@ -159,9 +181,16 @@ struct SavedMapReply {
   std::uint64_t saved_map_version = 0;
 };
 
+struct CopyReply {
+  static constexpr std::uint8_t kTag = 6;
+
+  RequestId id = 0;
+  bool is_stored = false;  // A quorum has each record.
+};
+
 struct Reply {
-  using Body =
-      std::variant<StatusReply, WriteReply, ReadReply, DigestReply, FetchReply, SavedMapReply>;
+  using Body = std::variant<StatusReply, WriteReply, ReadReply, DigestReply, FetchReply,
+                            SavedMapReply, CopyReply>;
 
   std::uint64_t map_version = 0;  // 0 if the store has no map yet.
   MonotonicTime request_sent_at;

@@ -27,11 +27,27 @@ std::optional<Request> decode_permitted_request(ByteView message, Requester requ
     status->client_name = requester_name;
     status->is_from_store = requester == Requester::kStore;
   }
-  if (!request || requester == Requester::kStore) return request;
+  if (!request || std::holds_alternative<CopyRequest>(request->body)) return std::nullopt;
+  if (requester == Requester::kStore) return request;
   const bool is_for_clients = std::holds_alternative<StatusRequest>(request->body) ||
                               std::holds_alternative<WriteRequest>(request->body) ||
                               std::holds_alternative<ReadRequest>(request->body);
   return is_for_clients ? std::move(request) : std::nullopt;
+}
+
+std::optional<Request> decode_guest_request(ByteView message, CellId guest_cell) {
+  std::optional<Request> request = decode_request(message);
+  if (!request) return std::nullopt;
+  request->guest_cell = guest_cell;
+  const auto is_own = [&](const SealedRecord& record) {
+    return get_record_home(record) == guest_cell;
+  };
+  const auto* copy = std::get_if<CopyRequest>(&request->body);
+  const bool is_permitted = copy != nullptr
+                                ? std::ranges::all_of(copy->records, is_own)
+                                : std::holds_alternative<StatusRequest>(request->body) ||
+                                      std::holds_alternative<DigestRequest>(request->body);
+  return is_permitted ? std::move(request) : std::nullopt;
 }
 
 std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,
@@ -39,6 +55,13 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
   const auto make_reply = [&](Reply::Body body) {
     return Reply{snapshot.get_map_version(), request.sent_at, std::move(body)};
   };
+  if (request.guest_cell && std::holds_alternative<StatusRequest>(request.body)) {
+    return make_reply(StatusReply{
+        .status = {.is_ready = snapshot.status.is_ready,
+                   .is_writable = snapshot.status.is_writable,
+                   .serving = snapshot.status.serving},
+        .map = request.map_version < snapshot.get_map_version() ? snapshot.map : nullptr});
+  }
   if (const auto* read = std::get_if<ReadRequest>(&request.body)) {
     auto records = snapshot.readable.any() ? storage.read_records(read->flow_ids) : Error{};
     if (!records) return make_reply(make_read_reply(snapshot, request.map_version, *read, {}));
@@ -79,10 +102,17 @@ ReadReply make_read_reply(const ReplicaSnapshot& snapshot, std::uint64_t request
 
 StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
                               const StatusRequest& request, std::uint64_t requester_map_version) {
+  std::optional<CopyStatus> copy_status;
+  if (const std::optional<CopyProgress>& progress = snapshot.copy_progress;
+      progress && request.is_from_store) {
+    copy_status = {progress->partner, progress->eligible, progress->assigned,
+                   now - std::min(now, progress->copied_until)};
+  }
   return {.status = snapshot.status,
           .time = ClusterTime(now.time_since_epoch() + snapshot.clock_offset),
           .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr,
-          .label = snapshot.time_label.select_for_peer(request.label)};
+          .label = snapshot.time_label.select_for_peer(request.label),
+          .copy_status = copy_status};
 }
 
 }  // namespace sigedge::store

@@ -6,6 +6,16 @@
 
 namespace sigedge::store {
 
+// As CopyStatus, with a time instead of the lag.
+struct CopyProgress {
+  CellId partner{};
+  PartitionSet eligible;
+  PartitionSet assigned;
+  MonotonicTime copied_until;
+
+  friend bool operator==(const CopyProgress&, const CopyProgress&) = default;
+};
+
 struct ReplicaSnapshot {
   std::shared_ptr<const PartitionMap> map;  // Null until the replica has one.
   ReplicaStatus status;
@@ -14,8 +24,9 @@ struct ReplicaSnapshot {
   TimeLabel time_label;
   bool is_time_confirmed = false;  // By a majority of the stores.
   bool needs_client_time = true;
-  PartitionSet readable;         // Only for these may it answer a read.
-  bool knows_exclusions = true;  // As in ReplicaOutput.
+  PartitionSet readable;                      // Only for these may it answer a read.
+  bool knows_exclusions = true;               // As in ReplicaOutput.
+  std::optional<CopyProgress> copy_progress;  // Set while the cell has a partner.
 
   [[nodiscard]] std::uint64_t get_map_version() const { return map ? map->version : 0; }
   // Whether the partition has not changed since `map_version` (I12).
@@ -33,6 +44,10 @@ enum class Requester : std::uint8_t {
 // Returns nothing if `message` is malformed, or of a kind that `requester` may not send.
 std::optional<Request> decode_permitted_request(ByteView message, Requester requester,
                                                 std::string_view requester_name = {});
+
+// As decode_permitted_request(), for a store of the cell `guest_cell`. It may ask for the status,
+// for the digests of that cell's records, and to store such records.
+std::optional<Request> decode_guest_request(ByteView message, CellId guest_cell);
 
 // Returns nothing if `request` is for Replica::handle_request().
 std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,

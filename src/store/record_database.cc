@@ -17,16 +17,17 @@ constexpr std::string_view kMapKey = "map";
 // It also bounds the log, which a restart replays. A smaller one adds files that reads search.
 constexpr std::size_t kWriteBufferSize = std::size_t{32} << 20;
 constexpr std::size_t kDigestKeySize = 4;
+constexpr std::uint32_t kBucketCount = kSegmentCount * kBucketsPerSegment;
 constexpr std::size_t kSlotAndShardSize = 3;  // The prefix of a flow ID.
 
 rocksdb::Slice to_slice(ByteView bytes) { return to_string_view(bytes); }
 ByteView from_slice(const rocksdb::Slice& slice) { return to_byte_view(slice.ToStringView()); }
 std::string make_segment_name(SegmentId segment) { return fmt::format("segment-{}", segment); }
 
-// These keys start with a zero byte, and so precede kFormatKey and kMapKey.
-ByteArray<kDigestKeySize> make_digest_key(BucketId bucket) {
+// These keys start with a byte of at most 16, and so precede kFormatKey and kMapKey.
+ByteArray<kDigestKeySize> make_digest_key(CellId home, BucketId bucket) {
   ByteArray<kDigestKeySize> key;
-  ByteWriter(key).write_u32(bucket);
+  ByteWriter(key).write_u32(static_cast<std::uint32_t>(home) * kBucketCount + bucket);
   return key;
 }
 
@@ -186,11 +187,12 @@ DatabaseResult<StoredState> RecordDatabase::load_state() const {
       if (!map) return DatabaseError{.message = map.error().message};
       state.map = std::make_shared<const PartitionMap>(*std::move(map));
     } else if (entry->key() != kFormatKey) {
-      const BucketId bucket = ByteReader(from_slice(entry->key())).read_u32();
+      const std::uint32_t number = ByteReader(from_slice(entry->key())).read_u32();
+      const HomeBucket key{static_cast<CellId>(number / kBucketCount), number % kBucketCount};
       // A crash in delete_segment() leaves digests without a segment.
-      if (!(*segments)[bucket / kBucketsPerSegment]) continue;
+      if (!(*segments)[key.bucket / kBucketsPerSegment]) continue;
       state.digests.emplace_hint(
-          state.digests.end(), bucket,
+          state.digests.end(), key,
           RangeDigest{value.read_u64(), value.read_u64(), value.read_time()});
     }
   }
@@ -275,8 +277,8 @@ rocksdb::Status RecordDatabase::check_format(Access access) {
 // from every sync.
 rocksdb::Status RecordDatabase::check_record_counts(const StoredState& state) const {
   std::array<std::uint64_t, kSegmentCount> expected_counts{};
-  for (const auto& [bucket, digest] : state.digests) {
-    expected_counts[bucket / kBucketsPerSegment] += digest.record_count;
+  for (const auto& [key, digest] : state.digests) {
+    expected_counts[key.bucket / kBucketsPerSegment] += digest.record_count;
   }
   const std::shared_ptr<const Segments> segments = segments_.get_value();
   for (SegmentId segment = 0; segment < kSegmentCount; ++segment) {
@@ -313,9 +315,13 @@ rocksdb::Status RecordDatabase::delete_segment(SegmentId segment) {
 }
 
 rocksdb::Status RecordDatabase::delete_digests(SegmentId segment) {
-  return database_->DeleteRange(make_synced_write_options(), database_->DefaultColumnFamily(),
-                                to_slice(make_digest_key(segment * kBucketsPerSegment)),
-                                to_slice(make_digest_key((segment + 1) * kBucketsPerSegment)));
+  rocksdb::WriteBatch batch;
+  for (std::size_t index = 0; index < kMaxCellCount; ++index) {
+    const auto home = static_cast<CellId>(index);
+    batch.DeleteRange(to_slice(make_digest_key(home, segment * kBucketsPerSegment)),
+                      to_slice(make_digest_key(home, (segment + 1) * kBucketsPerSegment)));
+  }
+  return database_->Write(make_synced_write_options(), &batch);
 }
 
 rocksdb::Status RecordDatabase::write_batch(const Commit& commit) {
@@ -334,12 +340,12 @@ rocksdb::Status RecordDatabase::write_batch(const Commit& commit) {
     batch.Put((*segments)[segment].get(), to_slice(record.flow_id.bytes),
               to_slice(value.get_written()));
   }
-  for (const auto& [bucket, digest] : commit.digests) {
+  for (const auto& [key, digest] : commit.digests) {
     ByteWriter value(buffer);
     value.write_u64(digest.record_count);
     value.write_u64(digest.hash_sum);
     value.write_time(digest.max_expires_at);
-    batch.Put(to_slice(make_digest_key(bucket)), to_slice(value.get_written()));
+    batch.Put(to_slice(make_digest_key(key.home, key.bucket)), to_slice(value.get_written()));
   }
   if (commit.map) batch.Put(kMapKey, to_slice(encode_partition_map(*commit.map)));
   return database_->Write(make_synced_write_options(), &batch);

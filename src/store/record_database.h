@@ -3,7 +3,7 @@
 // Each segment is a RocksDB column family that maps a flow ID to its expiry time and sealed
 // content. Flow IDs start with their creation slot, so a segment's files barely overlap and are
 // never compacted, and expiry deletes whole files. The default column family has the format
-// version, the partition map and the digest of each bucket.
+// version, the partition map and the digest of each home's records in each bucket.
 #pragma once
 
 #include <filesystem>

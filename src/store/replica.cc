@@ -1,5 +1,7 @@
 #include "store/replica.h"
 
+#include "protocol/limits.h"
+
 namespace sigedge::store {
 namespace {
 
@@ -19,8 +21,14 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       output_(output),
       queue_(storage, state.digests),
       links_(options_.name, kPeerStatusInterval, link_output, *this),
-      clock_(now, wall_time, state.time, options_.name, links_, queue_.get_index(), output),
+      clock_(now, wall_time, state.time, options_.name, links_,
+             queue_.get_index().get_tree(options_.cell), output),
       synchronizer_(now, options_, storage, queue_, links_),
+      copy_receiver_(options_.name, links_,
+                     [this](WriteRequest write, std::function<void(const WriteReply&)> callback) {
+                       write_records(links_.get_map()->version, std::move(write),
+                                     std::move(callback));
+                     }),
       saved_map_version_(state.map ? state.map->version : 0) {
   adopt_map(now, state.map);
   advance_state(now);
@@ -51,6 +59,17 @@ void Replica::handle_control_map(MonotonicTime now,
   advance_state(now);
 }
 
+void Replica::set_partner(MonotonicTime now, const std::optional<PartnerCell>& partner,
+                          LinkOutput& partner_output) {
+  if (copy_sender_ && copy_sender_->get_partner() == partner) return;
+  if (copy_sender_) copy_sender_->close_connections(now);
+  copy_sender_.reset();
+  snapshot_.copy_progress.reset();
+  if (!partner) return;
+  copy_sender_.emplace(now, options_.name, options_.cell, *partner, storage_,
+                       queue_.get_index().get_tree(options_.cell), links_, partner_output);
+}
+
 void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Request request) {
   const auto send_reply = [&](Reply::Body body) {
     output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(), request.sent_at,
@@ -59,10 +78,19 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   if (std::optional<Reply> reply = answer_query(now, snapshot_, storage_, request)) {
     send_reply(std::move(reply->body));
   } else if (auto* write = std::get_if<WriteRequest>(&request.body)) {
-    handle_write(connection_id, request, *write);
+    write_records(request.map_version, std::move(*write),
+                  [this, connection_id, sent_at = request.sent_at](WriteReply&& results) {
+                    output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(),
+                                                                    sent_at, std::move(results)}));
+                  });
+  } else if (const auto* copy = std::get_if<CopyRequest>(&request.body)) {
+    handle_copy(now, connection_id, request, *copy);
   } else if (const auto* digest = std::get_if<DigestRequest>(&request.body)) {
-    send_reply(DigestReply{digest->id,
-                           queue_.get_index().get_children(digest->range, digest->partitions)});
+    const auto& [id, range, partitions] = *digest;
+    const DigestIndex& index = queue_.get_index();
+    send_reply(DigestReply{
+        id, request.guest_cell ? index.get_tree(*request.guest_cell).get_children(range, partitions)
+                               : index.get_children(range, partitions)});
   } else if (std::holds_alternative<SavedMapRequest>(request.body)) {
     send_reply(SavedMapReply{saved_map_version_});
   } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
@@ -88,7 +116,8 @@ void Replica::handle_requests(MonotonicTime now, std::vector<ReceivedRequest> re
 }
 
 void Replica::handle_commit(MonotonicTime now, bool is_durable) {
-  queue_.handle_commit(is_durable);
+  const std::shared_ptr<const Commit> commit = queue_.handle_commit(is_durable);
+  if (copy_sender_ && is_durable) copy_sender_->add_records(now, commit->records);
   advance_state(now);
 }
 
@@ -101,6 +130,15 @@ void Replica::handle_tick(MonotonicTime now) {
     output_.save_time(*time);
   queue_.detect_stall(now);
   advance_state(now);
+  const SyncProgress& progress = synchronizer_.get_progress();
+  copy_receiver_.fail_late_writes(now);
+  if (copy_sender_) {
+    const bool may_send = static_cast<bool>(check_readiness());
+    copy_sender_->handle_tick(now, clock_.get_time(now),
+                              may_send ? progress.owned : PartitionSet());
+    snapshot_.copy_progress = copy_sender_->get_progress();
+    counters_.sent_copy_count += copy_sender_->take_sent_record_count();
+  }
 
   if (now >= next_maintenance_at_) {
     next_maintenance_at_ = now + kMaintenanceInterval;
@@ -109,9 +147,8 @@ void Replica::handle_tick(MonotonicTime now) {
       next_disk_probe_at_ = now + kDiskProbeInterval;
       queue_.probe_disk();
     }
-    queue_.delete_expired_segment(get_expiry_cutoff(now));
+    queue_.delete_expired_segment(get_expiry_cutoff(now), options_.cell);
   }
-  const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet copied = progress.joining & progress.caught_up;
   if (copied.any() && now >= next_proposal_at_) {
     next_proposal_at_ = now + kProposalInterval;
@@ -155,7 +192,24 @@ std::optional<ClusterTime> Replica::get_cluster_time(MonotonicTime now) const {
 
 std::uint64_t Replica::count_records(MonotonicTime now) const {
   const SyncProgress& progress = synchronizer_.get_progress();
-  return queue_.get_index().count_records(progress.owned | progress.joining, clock_.get_time(now));
+  return queue_.get_index()
+      .get_tree(options_.cell)
+      .count_records(progress.owned | progress.joining, clock_.get_time(now));
+}
+
+std::uint64_t Replica::count_guest_records(MonotonicTime now) const {
+  const SyncProgress& progress = synchronizer_.get_progress();
+  return queue_.get_index().count_records(progress.owned | progress.joining, clock_.get_time(now)) -
+         count_records(now);
+}
+
+Duration Replica::get_copy_lag(MonotonicTime now) const {
+  if (!copy_sender_) return {};
+  // Without a map, any partition may be one of its own.
+  const PartitionSet partitions =
+      links_.get_map() ? synchronizer_.get_progress().owned : PartitionSet().set();
+  return std::min(now - std::min(now, copy_sender_->get_copied_until(partitions)),
+                  kMaxFlowLifetime);
 }
 
 void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {
@@ -165,6 +219,10 @@ void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply)
     if (reply.map_version < map->version) links_.send_request(now, node, MapOffer{map});
     if (synchronizer_.needs_saved_map_version(node))
       links_.send_request(now, node, SavedMapRequest{});
+    if (copy_sender_ && status->copy_status)
+      copy_sender_->handle_peer_status(reply.request_sent_at, *status->copy_status);
+  } else if (const auto* written = std::get_if<WriteReply>(&reply.body)) {
+    copy_receiver_.handle_reply(links_.get_map()->nodes[node].name, *written);
   }
   synchronizer_.handle_reply(now, reply);
   advance_state(now);
@@ -174,11 +232,12 @@ void Replica::handle_link_failure(MonotonicTime /*now*/, NodeIndex node) {
   synchronizer_.handle_link_failure(node);
 }
 
-void Replica::handle_write(ConnectionId connection_id, const Request& request,
-                           WriteRequest& write) {
+void Replica::write_records(std::uint64_t map_version, WriteRequest write,
+                            std::function<void(WriteReply&&)> callback) {
   struct AcceptedWrite {
     std::size_t result_index;
     bool may_acknowledge;
+    bool is_guest;
   };
   const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet held =
@@ -186,38 +245,64 @@ void Replica::handle_write(ConnectionId connection_id, const Request& request,
   WriteReply reply;
   std::vector<AcceptedWrite> accepted;
   std::vector<SealedRecord> records;
+  CellId admitted_home = options_.cell;
   for (std::size_t index = 0; index < write.ids.size(); ++index) {
     reply.results.push_back({.id = write.ids[index]});
     const std::size_t partition_index = get_partition_index(write.records[index].flow_id);
-    if (!held[partition_index] || !snapshot_.is_current(partition_index, request.map_version)) {
-      continue;
-    }
+    if (!held[partition_index] || !snapshot_.is_current(partition_index, map_version)) continue;
+    const CellId home = get_record_home(write.records[index]);
+    if (home != options_.cell && home != admitted_home && !has_guest_space(home)) continue;
+    admitted_home = home;
     // A replica that is catching up stores new records too, or it would fall behind again.
-    accepted.push_back({index, snapshot_.status.serving[partition_index] && is_map_confirmed()});
+    accepted.push_back({index, snapshot_.status.serving[partition_index] && is_map_confirmed(),
+                        home != options_.cell});
     records.push_back(std::move(write.records[index]));
   }
   queue_.commit_changes(
-      [this, connection_id, sent_at = request.sent_at, reply = std::move(reply),
+      [this, callback = std::move(callback), reply = std::move(reply),
        accepted = std::move(accepted),
        insertions = queue_.insert_records(std::move(records))](bool is_durable) mutable {
         for (std::size_t index = 0; index < accepted.size(); ++index) {
-          const Outcome outcome = count_write(insertions[index], is_durable);
-          const auto [result_index, may_acknowledge] = accepted[index];
+          const auto [result_index, may_acknowledge, is_guest] = accepted[index];
+          const Outcome outcome = count_write(insertions[index], is_durable, is_guest);
           if (may_acknowledge) reply.results[result_index].outcome = outcome;
         }
-        output_.send_reply(connection_id,
-                           encode_reply({snapshot_.get_map_version(), sent_at, std::move(reply)}));
+        callback(std::move(reply));
       });
 }
 
-Outcome Replica::count_write(CommitQueue::Insertion insertion, bool is_durable) {
+Outcome Replica::count_write(CommitQueue::Insertion insertion, bool is_durable, bool is_guest) {
   using enum CommitQueue::Insertion;
-  if (is_durable && (insertion == kNew || insertion == kDuplicate)) {
-    ++(insertion == kNew ? counters_.new_write_count : counters_.repeated_write_count);
+  if (is_durable && insertion == kNew) {
+    ++(is_guest ? counters_.guest_write_count : counters_.new_write_count);
     return Outcome::kStored;
   }
-  ++counters_.failed_write_count;
+  const bool is_stored = is_durable && insertion == kDuplicate;
+  if (!is_guest) ++(is_stored ? counters_.repeated_write_count : counters_.failed_write_count);
+  if (is_stored) return Outcome::kStored;
   return is_durable && insertion == kConflict ? Outcome::kConflict : Outcome::kUnavailable;
+}
+
+void Replica::handle_copy(MonotonicTime now, ConnectionId connection_id, const Request& request,
+                          const CopyRequest& copy) {
+  auto send_result = [this, connection_id, sent_at = request.sent_at, id = copy.id,
+                      record_count = copy.records.size()](bool is_stored) {
+    if (!is_stored) counters_.refused_copy_count += record_count;
+    output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(), sent_at,
+                                                    CopyReply{id, is_stored}}));
+  };
+  // A record's expiry time keeps its whole segment on the disk.
+  const auto has_valid_expiry = [&](const SealedRecord& record) {
+    return is_copyable(record, *request.guest_cell, clock_.get_time(now) + kMaxCellClockDifference);
+  };
+  if (!snapshot_.status.is_ready || !std::ranges::all_of(copy.records, has_valid_expiry))
+    return send_result(false);
+  copy_receiver_.write_records(now, copy.records, std::move(send_result));
+}
+
+bool Replica::has_guest_space(CellId home) const {
+  return queue_.get_index().get_tree(home).compute_total().record_count * kMaxRecordSize <
+         storage_.get_free_byte_count();
 }
 
 bool Replica::is_map_confirmed() const {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/query.h"
+#include "store/copy_receiver.h"
+#include "store/copy_sender.h"
 #include "store/store_clock.h"
 #include "store/synchronizer.h"
 
@@ -31,10 +32,13 @@ class ReplicaOutput : public GenerationSigner {
 };
 
 struct ReplicaCounters {
-  // Records in client writes, by what became of them.
+  // The cell's own records in writes, by what became of them.
   std::uint64_t new_write_count = 0;
   std::uint64_t repeated_write_count = 0;
   std::uint64_t failed_write_count = 0;
+  std::uint64_t guest_write_count = 0;   // New records of other homes.
+  std::uint64_t refused_copy_count = 0;  // Records that a guest cell has to send again.
+  std::uint64_t sent_copy_count = 0;
 };
 
 // One store node. It performs no I/O and reads no clock. `now` must not decrease between calls. Not
@@ -54,7 +58,13 @@ class Replica final : private LinkObserver {
   void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
   // As set_map(), for a `map` that the control plane held after this process started.
   void handle_control_map(MonotonicTime now, const std::shared_ptr<const PartitionMap>& map);
-  // `request` comes from decode_permitted_request().
+  // Copies the cell's records to `partner` from now on, if it is set. Every call has the same
+  // `partner_output`, which must outlive the Replica.
+  void set_partner(MonotonicTime now, const std::optional<PartnerCell>& partner,
+                   LinkOutput& partner_output);
+  // Receives the events of the connections that `partner_output` opens, until set_partner().
+  [[nodiscard]] StoreLinks& get_partner_links() { return copy_sender_->get_links(); }
+  // `request` comes from decode_permitted_request() or decode_guest_request().
   void handle_request(MonotonicTime now, ConnectionId connection_id, Request request);
   // As handle_request() for each. Their writes share a commit.
   void handle_requests(MonotonicTime now, std::vector<ReceivedRequest> requests);
@@ -82,7 +92,11 @@ class Replica final : private LinkObserver {
   Result<> check_readiness() const;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
   // Counts the unexpired records of its partitions, in time proportional to the slot count.
+  // The second method counts those of other homes, and the first the cell's own.
   [[nodiscard]] std::uint64_t count_records(MonotonicTime now) const;
+  [[nodiscard]] std::uint64_t count_guest_records(MonotonicTime now) const;
+  // The partner has every record of its partitions that is older than this. 0 without a partner.
+  [[nodiscard]] Duration get_copy_lag(MonotonicTime now) const;
   [[nodiscard]] const ReplicaCounters& get_counters() const { return counters_; }
   [[nodiscard]] const Synchronizer& get_synchronizer() const { return synchronizer_; }
 
@@ -94,8 +108,13 @@ class Replica final : private LinkObserver {
   }
 
   void adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
-  void handle_write(ConnectionId connection_id, const Request& request, WriteRequest& write);
-  Outcome count_write(CommitQueue::Insertion insertion, bool is_durable);
+  void write_records(std::uint64_t map_version, WriteRequest write,
+                     std::function<void(WriteReply&&)> callback);
+  Outcome count_write(CommitQueue::Insertion insertion, bool is_durable, bool is_guest);
+  void handle_copy(MonotonicTime now, ConnectionId connection_id, const Request& request,
+                   const CopyRequest& copy);
+  // Whether the records of `home` take less of the disk than is left for the cell's own.
+  [[nodiscard]] bool has_guest_space(CellId home) const;
   // A disk that was rolled back has forgotten the maps under which the replica rejects older
   // writes. The control plane has them, and so has one of each partition's other replicas (I12).
   [[nodiscard]] bool is_map_confirmed() const;
@@ -113,6 +132,8 @@ class Replica final : private LinkObserver {
   StoreLinks links_;
   StoreClock clock_;
   Synchronizer synchronizer_;
+  CopyReceiver copy_receiver_;
+  std::optional<CopySender> copy_sender_;
   ReplicaSnapshot snapshot_;
   ReplicaCounters counters_;
   std::uint64_t saved_map_version_;

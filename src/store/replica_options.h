@@ -3,12 +3,13 @@
 #include <cstdint>
 #include <string>
 
-#include "base/time.h"
+#include "protocol/cell_map.h"
 
 namespace sigedge::store {
 
 struct ReplicaOptions {
   std::string name;  // As in the partition map.
+  CellId cell{};
   // Between two anti-entropy syncs with one peer.
   Duration repair_interval = 5s;
   // Records are kept and repaired for this long after their expiry, which covers clock error.

@@ -15,14 +15,14 @@ namespace sigedge::store {
 // What a replica loads from its disk when it starts.
 struct StoredState {
   std::shared_ptr<const PartitionMap> map;  // Null on a new disk.
-  std::map<BucketId, RangeDigest> digests;  // Of every bucket that has a record.
+  BucketDigests digests;                    // Of every bucket that has a record.
   StoredTime time;
 };
 
 // One atomic, synced change of a replica's disk.
 struct Commit {
   std::vector<SealedRecord> records;
-  std::map<BucketId, RangeDigest> digests;  // The new values for the buckets of `records`.
+  BucketDigests digests;                    // The new values for the buckets of `records`.
   std::shared_ptr<const PartitionMap> map;  // If not null, replaces the stored map.
   // Deletes the segment's records and digests. If it is set, the other members are empty.
   std::optional<SegmentId> expired_segment;
@@ -44,6 +44,8 @@ class Storage {
       const FlowId& first, std::size_t max_count) const = 0;
   // Whether some stored record is unreadable at present.
   [[nodiscard]] virtual bool has_read_error() const { return false; }
+  // As of the latest commit.
+  [[nodiscard]] virtual std::uint64_t get_free_byte_count() const { return UINT64_MAX; }
   // Must lead to one later call of Replica::handle_commit(). One commit runs at a time.
   virtual void start_commit(std::shared_ptr<const Commit> commit) = 0;
 };

@@ -15,8 +15,11 @@ net::ChannelOptions make_store_channel_options(std::shared_ptr<const net::TlsCon
 
 StoreChannels::StoreChannels(net::EventLoop& loop,
                              std::shared_ptr<const net::TlsContext> tls_context,
-                             net::Task after_event)
-    : loop_(loop), tls_context_(std::move(tls_context)), after_event_(std::move(after_event)) {}
+                             net::Task after_event, std::string alpn)
+    : loop_(loop),
+      tls_context_(std::move(tls_context)),
+      after_event_(std::move(after_event)),
+      alpn_(std::move(alpn)) {}
 
 void StoreChannels::open_connection(const StoreNode& store) {
   const auto on_open = [this, name = store.name](const net::CertificateInfo&) {
@@ -32,8 +35,10 @@ void StoreChannels::open_connection(const StoreNode& store) {
     links_->handle_disconnect(net::read_monotonic_time(), name);
     after_event_();
   };
+  net::ChannelOptions options = make_store_channel_options(tls_context_, store);
+  options.alpn = alpn_;
   channels_.try_emplace(
-      store.name, loop_, store.address, make_store_channel_options(tls_context_, store),
+      store.name, loop_, store.address, std::move(options),
       net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_failure},
       on_failure);
 }

@@ -15,7 +15,7 @@ class StoreChannels final : public LinkOutput {
  public:
   // `after_event` runs after each event was passed to the links.
   StoreChannels(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
-                net::Task after_event);
+                net::Task after_event, std::string alpn = kStoreAlpn);
 
   // Call it before the loop runs again. `links` must stay valid while the loop runs.
   void set_links(StoreLinks& links) { links_ = &links; }
@@ -31,6 +31,7 @@ class StoreChannels final : public LinkOutput {
   net::EventLoop& loop_;
   std::shared_ptr<const net::TlsContext> tls_context_;
   net::Task after_event_;
+  std::string alpn_;
   StoreLinks* links_ = nullptr;
   std::map<std::string, net::ChannelClient> channels_;  // By store name.
   std::uint64_t drop_count_ = 0;

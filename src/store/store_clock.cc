@@ -31,7 +31,7 @@ Duration measure_period(MonotonicTime now, bool condition, std::optional<Monoton
 }  // namespace
 
 StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTime& stored_time,
-                       std::string own_name, const StoreLinks& links, const DigestIndex& records,
+                       std::string own_name, const StoreLinks& links, const DigestTree& records,
                        const GenerationSigner& signer)
     : own_name_(std::move(own_name)),
       links_(links),

@@ -17,7 +17,7 @@ class StoreClock {
  public:
   // The references must outlive the clock.
   StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTime& stored_time,
-             std::string own_name, const StoreLinks& links, const DigestIndex& records,
+             std::string own_name, const StoreLinks& links, const DigestTree& records,
              const GenerationSigner& signer);
 
   // `peer_name` read `reply.time` between `sent_at` and `now`.
@@ -94,7 +94,7 @@ class StoreClock {
 
   std::string own_name_;
   const StoreLinks& links_;
-  const DigestIndex& records_;
+  const DigestTree& records_;
   StoredTime stored_time_;
   Duration wall_offset_;
   Duration min_offset_;           // Of a time that this generation had reached before the start.

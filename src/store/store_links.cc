@@ -39,6 +39,7 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
     link.is_status_pending = false;
     if (status->map && !own_name_.empty()) link.map = status->map;
     if (link.map && have_map_conflict(*link.map, *map_)) {
+      link.copy_status.reset();
       if (std::exchange(link.state, LinkState::kDown) != LinkState::kDown) {
         observer_.handle_link_failure(now, *node);
       }
@@ -47,6 +48,7 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
     link.state = LinkState::kUp;
     link.status = status->status;
     link.time_label = status->label;
+    link.copy_status = status->copy_status;
     link.map_version = reply->map_version;
     newer_map = status->map;
   } else if (const auto* saved = std::get_if<SavedMapReply>(&reply->body)) {
@@ -63,6 +65,11 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
 
 bool StoreLinks::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
   if (!map || (map_ && map->version <= map_->version)) return false;
+  replace_map(now, std::move(map));
+  return true;
+}
+
+void StoreLinks::replace_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     const StoreNode& store = map_->nodes[node];
     if (needs_connection(store) && !find_connection(map.get(), store)) {
@@ -82,7 +89,6 @@ bool StoreLinks::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> 
   }
   links_ = std::move(links);
   map_ = std::move(map);
-  return true;
 }
 
 void StoreLinks::check_links(MonotonicTime now) {

@@ -42,6 +42,7 @@ struct StoreLink {
   ReplicaStatus status;
   std::uint64_t map_version = 0;
   TimeLabel time_label;
+  std::optional<CopyStatus> copy_status;
   std::shared_ptr<const PartitionMap> map;  // Only a store keeps its peers' maps.
   std::uint64_t saved_map_version = 0;      // From the latest SavedMapReply on the connection.
 
@@ -71,6 +72,8 @@ class StoreLinks {
 
   // Returns false and does nothing unless `map` is newer than the current one.
   bool set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
+  // As set_map(), for a `map` of any version.
+  void replace_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
   // Requests statuses and detects silent stores. Call it at least every 250 ms.
   void check_links(MonotonicTime now);
   void send_request(MonotonicTime now, NodeIndex node, Request::Body body);

@@ -35,6 +35,12 @@ StoreMetrics::StoreMetrics(service::MetricsRegistry& registry)
       copied_records(
           registry.add_counter("sigedge_store_copied_records_total",
                                "Records copied from peers by catch-up, repair or moves.")),
+      guest_writes(registry.add_counter("sigedge_store_guest_writes_total",
+                                        "New copies of other cells' records.")),
+      refused_copies(registry.add_counter("sigedge_store_copies_refused_total",
+                                          "Records that a guest cell has to send again.")),
+      sent_copies(registry.add_counter("sigedge_store_copies_sent_total",
+                                       "Records that were sent to the partner.")),
       invalid_requests(add_drop_counter(registry, "invalid")),
       request_queue_drops(add_drop_counter(registry, "request_queue_full")),
       send_queue_drops(add_drop_counter(registry, "send_queue_full")),
@@ -43,7 +49,13 @@ StoreMetrics::StoreMetrics(service::MetricsRegistry& registry)
       commit_duration(registry.add_histogram("sigedge_store_commit_duration_seconds",
                                              "Time to write and sync one batch.")),
       records(registry.add_gauge("sigedge_store_records",
-                                 "Unexpired records of this store's partitions.")),
+                                 "The cell's unexpired records in this store's partitions.")),
+      guest_records(
+          registry.add_gauge("sigedge_store_guest_records",
+                             "Other cells' unexpired records in this store's partitions.")),
+      copy_lag(
+          registry.add_gauge("sigedge_store_copy_lag_seconds",
+                             "The partner has every older record of this store's partitions.")),
       connections(registry.add_gauge("sigedge_store_connections", "Incoming connections.")),
       writable(
           registry.add_gauge("sigedge_store_writable", "0 while the disk is full or failing.")),

@@ -15,12 +15,17 @@ struct StoreMetrics {
   service::Counter& absent_reads;
   service::Counter& unavailable_reads;
   service::Counter& copied_records;
+  service::Counter& guest_writes;
+  service::Counter& refused_copies;
+  service::Counter& sent_copies;
   service::Counter& invalid_requests;
   service::Counter& request_queue_drops;
   service::Counter& send_queue_drops;
   service::Counter& quarantines;
   service::Histogram& commit_duration;
   service::Gauge& records;
+  service::Gauge& guest_records;
+  service::Gauge& copy_lag;
   service::Gauge& connections;
   service::Gauge& writable;
   service::Gauge& map_version;

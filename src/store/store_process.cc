@@ -39,6 +39,9 @@ class StoreProcess {
     node.get_metrics().add_scrape_hook([this] {
       if (server_) server_->update_metrics();
     });
+    node.set_reload_hooks({.on_reloaded = [this] {
+      if (server_) server_->set_cell_map(*node_.get_cell_map());
+    }});
     node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
     control_.serve_admin_port(node);
     register_store();

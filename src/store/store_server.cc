@@ -17,6 +17,12 @@ std::string make_generation_text(std::uint64_t number) {
   return fmt::format("sigedge time generation {}", number);
 }
 
+ReplicaOptions make_replica_options(const StoreConfig& config, const service::Node& node) {
+  ReplicaOptions options = config.replica;
+  options.cell = node.get_cell_map()->get_local_cell().id;
+  return options;
+}
+
 }  // namespace
 
 StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
@@ -25,6 +31,7 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                          const StoredState& state)
     : loop_(node.get_loop()),
       tls_context_(node.get_tls_context()),
+      has_ipv4_address_(config.listen_address.ip.is_ipv4()),
       control_(control),
       metrics_(metrics),
       time_files_(time_files),
@@ -34,8 +41,11 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                  post_to_replica([=, this](auto now) { replica_.handle_commit(now, is_durable); });
                }),
       peer_channels_(loop_, node.get_tls_context(), [this] { publish_snapshot(); }),
-      replica_(net::read_monotonic_time(), net::read_wall_time(), config.replica, state, storage_,
-               peer_channels_, *this),
+      partner_channels_(
+          loop_, node.get_tls_context(), [] {}, kCopyAlpn),
+      replica_(net::read_monotonic_time(), net::read_wall_time(),
+               make_replica_options(config, node), state, storage_, peer_channels_, *this),
+      guest_pacer_(config.guest_records_per_s),
       tick_timer_(loop_,
                   [this] {
                     const MonotonicTime now = net::read_monotonic_time();
@@ -49,11 +59,13 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
         publish_snapshot();
       }) {
   peer_channels_.set_links(replica_.get_links());
+  set_cell_map(*node.get_cell_map());
   publish_snapshot();
   tick_timer_.start_periodic(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(node.get_tls_context(), control.get_record_server(),
-                          config.batch_interval, storage_, snapshot_, readers_, writes_, metrics_,
+                          config.batch_interval, storage_, snapshot_, cell_map_, guest_pacer_,
+                          readers_, writes_, metrics_,
                           std::bind_front(&StoreServer::forward_requests, this));
   }
 }
@@ -85,6 +97,22 @@ void StoreServer::set_map(std::shared_ptr<const PartitionMap> map) {
   publish_snapshot();
 }
 
+void StoreServer::set_cell_map(const CellMap& cell_map) {
+  cell_map_.set_value(cell_map);
+  std::optional<PartnerCell> partner;
+  if (const Cell* cell = cell_map.find_partner(cell_map.get_local_cell())) {
+    partner = {cell->id};
+    for (const CellNode& store : cell->stores) {
+      const bool is_first_usable = store.addresses.front().ip.is_ipv4() == has_ipv4_address_;
+      partner->seed_stores.push_back(
+          {store.name, store.zone,
+           is_first_usable ? store.addresses.front() : store.addresses.back()});
+    }
+  }
+  replica_.set_partner(net::read_monotonic_time(), partner, partner_channels_);
+  if (partner) partner_channels_.set_links(replica_.get_partner_links());
+}
+
 std::optional<DatabaseError> StoreServer::get_fault() const {
   // An I/O error proves no damage, so the records are given up only if the peers can replace them.
   const int repeat_count = storage_.get_failed_repeat_count();
@@ -104,6 +132,9 @@ void StoreServer::update_metrics() {
   publish_total(metrics_.new_writes, counters.new_write_count);
   publish_total(metrics_.repeated_writes, counters.repeated_write_count);
   publish_total(metrics_.failed_writes, counters.failed_write_count);
+  publish_total(metrics_.guest_writes, counters.guest_write_count);
+  publish_total(metrics_.refused_copies, counters.refused_copy_count);
+  publish_total(metrics_.sent_copies, counters.sent_copy_count);
   publish_total(metrics_.copied_records, replica_.get_synchronizer().get_copied_record_count());
   publish_total(metrics_.send_queue_drops, peer_channels_.get_drop_count());
 
@@ -119,6 +150,8 @@ void StoreServer::update_metrics() {
   metrics_.time_confirmed.set_value(replica_.get_snapshot().is_time_confirmed);
   metrics_.map_version.set_value(replica_.get_snapshot().get_map_version());
   metrics_.records.set_value(replica_.count_records(now));
+  metrics_.guest_records.set_value(replica_.count_guest_records(now));
+  metrics_.copy_lag.set_value(replica_.get_copy_lag(now) / 1.0s);
 }
 
 void StoreServer::send_reply(ConnectionId connection_id, Bytes message) {

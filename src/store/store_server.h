@@ -31,6 +31,7 @@ class StoreServer final : private ReplicaOutput {
   [[nodiscard]] std::shared_ptr<const PartitionMap> get_map() const {
     return replica_.get_snapshot().map;
   }
+  void set_cell_map(const CellMap& cell_map);
   void update_metrics();
 
   Result<> check_readiness() const { return replica_.check_readiness(); }
@@ -53,6 +54,7 @@ class StoreServer final : private ReplicaOutput {
 
   net::EventLoop& loop_;
   std::shared_ptr<const net::TlsContext> tls_context_;
+  bool has_ipv4_address_;
   control::ControlClient& control_;
   StoreMetrics& metrics_;
   TimeFiles& time_files_;
@@ -64,8 +66,11 @@ class StoreServer final : private ReplicaOutput {
 
   DiskStorage storage_;
   StoreChannels peer_channels_;
+  StoreChannels partner_channels_;
   Replica replica_;
   SharedValue<ReplicaSnapshot> snapshot_;
+  SharedValue<CellMap> cell_map_;
+  GuestPacer guest_pacer_;
   net::Timer tick_timer_;
   ReaderPool readers_;
   WriteBatcher writes_;

@@ -128,10 +128,7 @@ std::optional<SyncSession::Step> SyncSession::take_sent_step(MonotonicTime now, 
 bool SyncSession::is_skipped(const ChildDigest& child) const {
   if (child.digest.max_expires_at < plan_.expiry_cutoff) return true;
   if (child.range.level != RangeLevel::kSlot) return false;
-  const FlowId flow_id = get_first_flow_id(child.range.prefix * kPartitionCount);
-  if (get_creation_slot(flow_id, child.digest.max_expires_at) <
-      to_creation_slot(plan_.min_creation_time))
-    return true;
+  if (get_slot_time(child) + kCreationSlotDuration <= plan_.min_creation_time) return true;
   if (!plan_.skipped_time) return false;
   const auto distance =
       static_cast<std::int16_t>(child.range.prefix - to_creation_slot(*plan_.skipped_time));

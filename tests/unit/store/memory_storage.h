@@ -11,6 +11,7 @@ struct MemoryDisk {
   StoredState state;
   std::map<FlowId, SealedRecord> records;
   std::set<FlowId> unreadable_flow_ids;
+  std::uint64_t free_byte_count = UINT64_MAX;
 };
 
 // One process's access to a MemoryDisk. A commit stays pending until the test ends it.
@@ -42,6 +43,8 @@ class MemoryStorage final : public Storage {
 
   [[nodiscard]] bool has_read_error() const override { return !disk_.unreadable_flow_ids.empty(); }
 
+  [[nodiscard]] std::uint64_t get_free_byte_count() const override { return disk_.free_byte_count; }
+
   void start_commit(std::shared_ptr<const Commit> commit) override {
     SIGEDGE_CHECK(!pending_commit_);
     pending_commit_ = std::move(commit);
@@ -57,8 +60,9 @@ class MemoryStorage final : public Storage {
     if (const std::optional<SegmentId> segment = commit->expired_segment) {
       std::erase_if(disk_.records,
                     [&](const auto& entry) { return get_segment(entry.first) == segment; });
-      std::erase_if(disk_.state.digests,
-                    [&](const auto& entry) { return entry.first / kBucketsPerSegment == segment; });
+      std::erase_if(disk_.state.digests, [&](const auto& entry) {
+        return entry.first.bucket / kBucketsPerSegment == segment;
+      });
     }
     for (const SealedRecord& record : commit->records) disk_.records[record.flow_id] = record;
     for (const auto& [bucket, digest] : commit->digests) disk_.state.digests[bucket] = digest;

@@ -32,7 +32,7 @@ class RecordDatabaseTest : public testing::Test {
     for (std::size_t number = 0; number < count; ++number) {
       const SealedRecord& record =
           commit.records.emplace_back(make_test_record(number, created_at));
-      commit.digests[get_bucket(record.flow_id)].add_digest(compute_record_digest(record));
+      commit.digests[get_home_bucket(record)].add_digest(compute_record_digest(record));
     }
     EXPECT_TRUE(database->write_commit(commit));
     return commit;
@@ -73,7 +73,7 @@ TEST_F(RecordDatabaseTest, KeepsDigestsOfFirstSlotOfSegment) {
   constexpr Duration kSegmentDuration = kSlotsPerSegment * kCreationSlotDuration;
   const Commit commit =
       write_records(5000, kTestStartTime - kTestStartTime.time_since_epoch() % kSegmentDuration);
-  ASSERT_EQ(commit.digests.begin()->first % kBucketsPerSegment, 0);
+  ASSERT_EQ(commit.digests.begin()->first.bucket % kBucketsPerSegment, 0);
   const auto state = reopen_database();
   ASSERT_TRUE(state) << state.error().message;
   EXPECT_EQ(state->digests, commit.digests);

@@ -5,6 +5,15 @@ namespace {
 
 std::size_t get_store_index(const StoreNode& store) { return store.address.port - 1U; }
 
+// Adds `messages` to `delayed`, and replaces them with those that have arrived by `now`.
+void delay_messages(MonotonicTime now, Duration delay, std::vector<Bytes>& messages,
+                    std::multimap<MonotonicTime, Bytes>& delayed) {
+  for (Bytes& message : std::exchange(messages, {}))
+    delayed.emplace(now + delay, std::move(message));
+  while (!delayed.empty() && delayed.begin()->first <= now)
+    messages.push_back(std::move(delayed.extract(delayed.begin()).mapped()));
+}
+
 }  // namespace
 
 void TestCluster::Connections::open_connection(const StoreNode& store) {
@@ -32,10 +41,13 @@ void TestCluster::start_stores(std::initializer_list<std::size_t> indexes) {
   for (const std::size_t index : indexes) {
     kill_store(index);
     Store& store = stores[index];
-    const ReplicaOptions options{
-        .name = make_test_node(index).name, .expiry_margin = 1s, .move_records_per_s = 1000};
+    const ReplicaOptions options{.name = make_test_node(index).name,
+                                 .cell = cell_id,
+                                 .expiry_margin = 1s,
+                                 .move_records_per_s = 1000};
     store.replica.emplace(now, get_true_time() + store.wall_clock_error, options, store.disk.state,
                           store.storage.emplace(store.disk), store.connections, store);
+    store.replica->set_partner(now, partner_cell_, store.partner_connections);
   }
 }
 
@@ -43,6 +55,7 @@ void TestCluster::kill_store(std::size_t index) {
   Store& store = stores[index];
   store.replica.reset();
   store.connections.by_store.clear();
+  store.partner_connections.by_store.clear();
   store.unsent_replies.clear();
   store.proposal.reset();
   store.is_paused = false;
@@ -51,6 +64,18 @@ void TestCluster::kill_store(std::size_t index) {
 void TestCluster::publish_map(const Result<PartitionMap>& next_map) {
   SIGEDGE_CHECK(next_map);
   map = std::make_shared<const PartitionMap>(*next_map);
+}
+
+void TestCluster::set_partner(TestCluster& cell, std::size_t seed_count) {
+  while (cell.now < now) cell.run_cell_step();
+  while (now < cell.now) run_cell_step();
+  partner_ = &cell;
+  partner_cell_ = {cell.cell_id};
+  for (std::size_t index = 0; index < seed_count; ++index)
+    partner_cell_->seed_stores.push_back(make_test_node(index));
+  for (Store& store : stores) {
+    if (store.replica) store.replica->set_partner(now, partner_cell_, store.partner_connections);
+  }
 }
 
 void TestCluster::run_for(Duration duration) {
@@ -83,7 +108,7 @@ bool TestCluster::wait_until_balanced() {
 }
 
 SealedRecord TestCluster::make_record(Duration lifetime) {
-  return make_test_record(next_record_number_++, get_true_time(), lifetime);
+  return make_test_record(next_record_number_++, get_true_time(), lifetime, cell_id);
 }
 
 Result<> TestCluster::write_record(const SealedRecord& record) {
@@ -127,6 +152,11 @@ std::size_t TestCluster::count_copies(const SealedRecord& record) const {
 }
 
 void TestCluster::run_step() {
+  run_cell_step();
+  if (partner_ != nullptr) partner_->run_cell_step();
+}
+
+void TestCluster::run_cell_step() {
   now += kStep;
   for (Store& store : stores) {
     if (store.replica && !store.is_paused) run_store(store);
@@ -147,6 +177,9 @@ void TestCluster::run_store(Store& store) {
   }
   for (std::size_t index = 0; index < kMaxStores; ++index) {
     run_connection(store.connections, store.replica->get_links(), index, Requester::kStore);
+    if (partner_ == nullptr || is_partner_cut_off) continue;
+    partner_->run_connection(store.partner_connections, store.replica->get_partner_links(), index,
+                             Requester::kStore, this);
   }
   if (now.time_since_epoch() % Replica::kTickInterval != 0s) return;
   const std::optional<PartitionMap> proposal = std::exchange(store.proposal, std::nullopt);
@@ -159,28 +192,37 @@ void TestCluster::run_store(Store& store) {
 }
 
 void TestCluster::run_connection(Connections& connections, StoreLinks& links,
-                                 std::size_t store_index, Requester requester) {
+                                 std::size_t store_index, Requester requester,
+                                 const TestCluster* guest) {
   const auto entry = connections.by_store.find(store_index);
   Store& target = stores[store_index];
   if (entry == connections.by_store.end() || target.is_paused) return;
   if (connections.is_blocked || connections.network_side != target.connections.network_side) return;
   Connection& connection = entry->second;
+  const MonotonicTime requester_now = guest != nullptr ? guest->now : now;
   const auto get_name = [&] { return make_test_node(store_index).name; };
 
   if (!connection.id || !target.unsent_replies.contains(*connection.id)) {
     if (now < connection.next_attempt_at) return;
     const bool is_accepted = !connection.id && target.replica;
     connection = {.next_attempt_at = is_accepted ? now : now + 200ms};
-    if (!is_accepted) return links.handle_disconnect(now, get_name());
+    if (!is_accepted) return links.handle_disconnect(requester_now, get_name());
     connection.id = next_connection_id_++;
     target.unsent_replies.try_emplace(*connection.id);
-    return links.handle_connect(now, get_name());
+    return links.handle_connect(requester_now, get_name());
   }
 
   const ConnectionId id = *connection.id;
-  const std::vector<Bytes> replies = std::exchange(target.unsent_replies[id], {});
+  std::vector<Bytes> replies = std::exchange(target.unsent_replies[id], {});
+  if (guest != nullptr) {
+    delay_messages(now, guest->partner_delay, connection.requests, connection.delayed_requests);
+    delay_messages(now, guest->partner_delay, replies, connection.delayed_replies);
+  }
   for (const Bytes& request : std::exchange(connection.requests, {})) {
-    target.replica->handle_request(now, id, decode_permitted_request(request, requester).value());
+    target.replica->handle_request(now, id,
+                                   (guest != nullptr ? decode_guest_request(request, guest->cell_id)
+                                                     : decode_permitted_request(request, requester))
+                                       .value());
   }
   for (const Bytes& reply : replies) {
     // A reply with a new map can close the connection.
@@ -189,7 +231,7 @@ void TestCluster::run_connection(Connections& connections, StoreLinks& links,
         !std::holds_alternative<StatusReply>(decode_reply(reply).value().body)) {
       sync_byte_count += reply.size();
     }
-    links.handle_reply(now, get_name(), reply);
+    links.handle_reply(requester_now, get_name(), reply);
   }
 }
 

@@ -18,6 +18,9 @@ class TestCluster {
     std::optional<ConnectionId> id;  // Set while it is open.
     MonotonicTime next_attempt_at;
     std::vector<Bytes> requests;
+    // The messages that are on their way between two cells, by arrival time.
+    std::multimap<MonotonicTime, Bytes> delayed_requests;
+    std::multimap<MonotonicTime, Bytes> delayed_replies;
   };
 
   // The outgoing connections of one process, by store index.
@@ -44,6 +47,7 @@ class TestCluster {
 
     std::optional<MemoryStorage> storage;
     Connections connections;
+    Connections partner_connections;
     std::optional<Replica> replica;                             // Empty while the store is down.
     std::map<ConnectionId, std::vector<Bytes>> unsent_replies;  // Of each open connection.
     std::optional<PartitionMap> proposal;
@@ -61,6 +65,10 @@ class TestCluster {
   // Writes `next_map` to the control plane.
   void publish_map(const Result<PartitionMap>& next_map);
 
+  // From now on, running this cluster also runs `cell`, and the stores copy their records there.
+  // Its first `seed_count` stores are the seeds.
+  void set_partner(TestCluster& cell, std::size_t seed_count = 3);
+
   void run_for(Duration duration);
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 30s);
   // Runs until the client has seen every running store ready.
@@ -74,7 +82,7 @@ class TestCluster {
   ReadResult read_record(const FlowId& flow_id);
 
   [[nodiscard]] ClusterTime get_true_time() const {
-    return kTestStartTime + now.time_since_epoch();
+    return kTestStartTime + now.time_since_epoch() + clock_error;
   }
   [[nodiscard]] bool is_ready(std::size_t index) const;
   // Counts the record's replicas in `map` that have it on disk.
@@ -85,16 +93,23 @@ class TestCluster {
   // The control plane's. Stores watch it, and the client learns later versions from the stores.
   std::shared_ptr<const PartitionMap> map;
   bool is_control_down = false;
+  CellId cell_id{};               // Set it before starting a store.
+  Duration clock_error{};         // Of all its wall clocks.
+  Duration partner_delay = 40ms;  // One way.
+  bool is_partner_cut_off = false;
   Connections client_connections;
   QuorumClient client{client_connections};
   std::size_t sync_byte_count = 0;  // Of digest and fetch replies.
 
  private:
   void run_step();
+  void run_cell_step();
   void run_store(Store& store);
   void run_connection(Connections& connections, StoreLinks& links, std::size_t store_index,
-                      Requester requester);
+                      Requester requester, const TestCluster* guest = nullptr);
 
+  TestCluster* partner_ = nullptr;
+  std::optional<PartnerCell> partner_cell_;
   ConnectionId next_connection_id_ = 1;
   std::uint64_t next_record_number_ = 1;
 };

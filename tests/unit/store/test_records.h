@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crypto/hash.h"
+#include "protocol/cell_map.h"
 #include "protocol/flow_record.h"
 #include "protocol/partition_map.h"
 
@@ -10,12 +11,15 @@ inline constexpr ClusterTime kTestStartTime{1'800'000'000s};
 
 // Returns a record whose ID and content are determined by `number` and `created_at`.
 inline SealedRecord make_test_record(std::uint64_t number, ClusterTime created_at = kTestStartTime,
-                                     Duration lifetime = 6h) {
+                                     Duration lifetime = 6h, CellId home = {}) {
   const Digest digest = compute_sha256({to_byte_view(std::to_string(number))});
   SealedRecord record{
       {copy_prefix<FlowId::kSize>(digest)}, created_at + lifetime, copy_bytes(digest)};
   ByteWriter(record.flow_id.bytes)
       .write_u16(static_cast<std::uint16_t>(to_creation_slot(created_at)));
+  ByteWriter content{MutableByteView(record.content)};
+  content.write_u8(1);
+  content.write_u16(static_cast<KeyId>(static_cast<KeyId>(home) * kKeyIdsPerCell));
   return record;
 }
 
