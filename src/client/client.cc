@@ -29,6 +29,8 @@ constexpr Duration kMaxRetryHint = 60s;
 constexpr Duration kSilentFlowRetryTime = 6s;
 // A SIP stack repeats a request for this long (timers B and F of RFC 3261).
 constexpr Duration kMessageRepetitionPeriod = 32s;
+// The default session interval of RFC 4028.
+constexpr Duration kMaxCallSilence = 30min;
 
 std::size_t hash_message(ByteView message) {
   return std::hash<std::string_view>()(to_string_view(message));
@@ -82,6 +84,7 @@ std::optional<SavedFlow> Client::save_flow(const DeviceTime& now) const {
 Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
                                                       MessagePriority priority,
                                                       std::optional<std::uint64_t> ordering_key) {
+  record_call_activity(now, message, priority);
   // Whichever gateway gets a request's repetition must send it to the core node of the first copy.
   if (const Destination previous = get_destination(message); previous.core_node != CoreNodeId{}) {
     add_core_node_header(message, previous.core_node);
@@ -347,6 +350,7 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
   if (result.status == FragmentResult::Status::kComplete) {
     const MessageKey key{kGatewayPeer, fragment.message_id, fragment.deadline};
     if (!output_.can_accept_message(result.get_message())) return receiver_.cancel_delivery(key);
+    record_call_activity(now, result.get_message(), MessagePriority::kNewRequest);
     output_.deliver_message(result.get_message());
     receiver_.confirm_delivery(key);
     result.ack = AckFrame{fragment.message_id};
@@ -354,9 +358,20 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
   if (result.ack) flow.send_ack(proxy_id, *result.ack);
 }
 
+// A message without a lower priority belongs to a call or a transaction, or is an emergency call.
+void Client::record_call_activity(MonotonicTime now, ByteView message, MessagePriority priority) {
+  if (!current_flow_) return;
+  PathModel& paths = current_flow_->get_paths();
+  if (to_string_view(message).starts_with("ACK ")) return paths.record_call(now + kMaxCallSilence);
+  if (to_string_view(message).starts_with("BYE ")) paths.record_call(now);
+  if (priority == MessagePriority::kNormal)
+    paths.record_call(std::max(paths.get_call_deadline(), now + timing::kSendTimeout));
+}
+
 void Client::send_due_datagrams(MonotonicTime now) {
   for (Flow* flow : {current_flow_.get(), next_flow_.get()}) {
-    if (flow != nullptr) flow->send_due_datagrams(now, sender_.get_pending_count() != 0);
+    if (flow != nullptr && flow->send_due_datagrams(now, sender_.get_pending_count() != 0))
+      sender_.resend_overdue_messages(now, kGatewayPeer);
   }
 }
 

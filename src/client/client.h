@@ -106,6 +106,7 @@ class Client final : private SenderLink {
   void handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received);
   void handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
                        const FragmentFrame& fragment);
+  void record_call_activity(MonotonicTime now, ByteView message, MessagePriority priority);
   void send_due_datagrams(MonotonicTime now);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);

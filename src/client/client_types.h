@@ -113,6 +113,7 @@ struct ClientStatus {
   FlowId flow_id;                 // Zero without a flow.
   ClientEpoch client_epoch{};     // Zero unless this process has resumed the flow.
   SocketAddress serving_address;  // The proxy through which the next message goes first.
+  bool is_guest = false;          // The partner of its home cell serves it.
   std::size_t answering_route_count = 0;
   bool is_probing = false;  // A keepalive is unanswered, so the route count may still change.
   // Of the flows that replaced one at a proxy's request.

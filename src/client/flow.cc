@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "protocol/flow_id.h"
 #include "protocol/renewal_proof.h"
 
 namespace sigedge::client {
@@ -80,6 +81,9 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (is_for_other_client && echo != 0) return DropReason::kReplay;
 
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
+    CellSelector* const cells = paths_.find_cell_selector();
+    if (cells != nullptr && cells->record_resync(now, resync->proxy_id, header.epoch, echo))
+      return ReceivedFrames{resync->proxy_id};
     if (!apply_resync(now, received.frames, header.epoch, echo, path)) return DropReason::kReplay;
     resumption_deadline_ = kNoDeadline;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
@@ -153,10 +157,33 @@ void Flow::add_rtt_sample(ProxyId proxy_id, Duration rtt) {
   if (Route* route = routes_.find_route(proxy_id)) route->path.rtt.add_sample(rtt);
 }
 
-void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
+bool Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
+  const bool has_moved = try_move_to_other_cell(now);
   if (!paths_.get_search().is_silent()) probe_addresses_ = std::vector<ProbeAddress>();
   paths_.send_due_datagrams(now, has_pending_messages, *this);
   if (try_remaining_routes()) paths_.send_due_datagrams(now, has_pending_messages, *this);
+  return has_moved;
+}
+
+bool Flow::try_move_to_other_cell(MonotonicTime now) {
+  const std::optional<CellSelector::Answer> answer = paths_.take_cell_move(now);
+  if (!answer) return false;
+  const RouteEntry& entry = answer->proxy;
+  Route* route = routes_.find_route(entry.proxy_id);
+  if (route == nullptr) route = &routes_.add_unlisted_route(entry);
+  if (route->min_echo == 0 || route->entry.epoch != entry.epoch) open_epoch(*route, entry.epoch);
+  resumption_deadline_ = kNoDeadline;
+  paths_.move_to_cell(now, *route, answer->round_trip);
+  return true;
+}
+
+void Flow::record_other_cell(const OtherCellFrame& cell) {
+  paths_.record_other_cell(cell, static_cast<double>(get_random_bits(id_) >> 48) / 65536);
+}
+
+bool Flow::is_guest() const {
+  const CellSelector* cells = paths_.find_cell_selector();
+  return cells != nullptr && cells->get_other_cell().is_home;
 }
 
 void Flow::record_verdict(const SocketAddress& address, bool is_admission) {
@@ -204,6 +231,7 @@ ClientStatus Flow::get_status() const {
   ClientStatus status{.transport = carrier.transport,
                       .flow_id = id_,
                       .client_epoch = sealer_.get_client_epoch(),
+                      .is_guest = is_guest(),
                       .answering_route_count = paths_.count_answering_paths(),
                       .is_probing = std::ranges::any_of(routes_, &Path::is_probing, &Route::path)};
   if (paths_.has_connected()) {
@@ -246,6 +274,14 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
 void Flow::send_discovery(MonotonicTime now, Carrier carrier,
                           std::optional<SocketAddress> address) {
   send_keepalive(now, make_discovery_route(address), {carrier, TrafficClass::kKeepalive});
+}
+
+std::uint64_t Flow::send_cell_probe(MonotonicTime now, const SocketAddress& address,
+                                    const Keepalive& keepalive) {
+  const std::uint64_t sequence_number = sealer_.get_next_sequence_number();
+  send_frames(make_discovery_route(address), keepalive.carrier,
+              {KeepaliveFrame{make_timestamp(now)}, PhoneStatusFrame{}}, keepalive.traffic_class);
+  return sequence_number;
 }
 
 // No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
@@ -292,6 +328,8 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   if (is_sample) {
     const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
     route.path.rtt.add_sample(rtt);
+    // Another cell has a clock of its own.
+    if (has_plan && paths_.is_cell_entry(route)) is_time_confirmed_ = false;
     sample_clock(now, route, reply->cluster_time, rtt);
   }
   has_policy_ |= find_frame<KeepalivePolicyFrame>(frames) != nullptr;
@@ -304,6 +342,7 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     const std::optional<GatewayOfferFrame> offer = route.path.offer;
     const ProxyId proxy_id = route.entry.proxy_id;
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
+    if (const auto* cell = find_frame<OtherCellFrame>(frames)) record_other_cell(*cell);
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
     if (plan != nullptr) record_resumption_support(proxy_id, *plan);

@@ -44,7 +44,8 @@ class Flow final : private PathOutput {
                      const std::optional<GatewayNameFrame>& gateway_name);
   void send_ack(ProxyId proxy_id, const AckFrame& ack);
   void add_rtt_sample(ProxyId proxy_id, Duration rtt);
-  void send_due_datagrams(MonotonicTime now, bool has_pending_messages);
+  // Returns whether the flow has moved to another cell.
+  bool send_due_datagrams(MonotonicTime now, bool has_pending_messages);
   // The proxy at `address` has sent a verdict to a silent flow, so it is running.
   void record_verdict(const SocketAddress& address, bool is_admission);
   void record_stream_loss(const SocketAddress& address);
@@ -61,6 +62,8 @@ class Flow final : private PathOutput {
   [[nodiscard]] ClusterTime get_cluster_time(MonotonicTime now) const;
   [[nodiscard]] bool is_expired(MonotonicTime now) const;
   [[nodiscard]] bool is_connected() const { return paths_.count_answering_paths() != 0; }
+  // Returns whether the partner of the flow's home serves it.
+  [[nodiscard]] bool is_guest() const;
   // Returns whether a proxy has sent a RenewFrame.
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
@@ -84,12 +87,16 @@ class Flow final : private PathOutput {
   void send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) override;
   void send_discovery(MonotonicTime now, Carrier carrier,
                       std::optional<SocketAddress> address) override;
+  std::uint64_t send_cell_probe(MonotonicTime now, const SocketAddress& address,
+                                const Keepalive& keepalive) override;
   void send_mtu_probe(const Route& route) override;
   void send_close(const Route& route) override;
   bool has_both_ip_versions(const Route& route) override;
 
   // flow.cc: epochs, addresses and datagrams.
   void handle_frames(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
+  void record_other_cell(const OtherCellFrame& cell);
+  bool try_move_to_other_cell(MonotonicTime now);
   void apply_route_list(const RouteList& routes);
   void open_epoch(Route& route, const Epoch& epoch);
   bool apply_resync(MonotonicTime now, const FrameList& frames, const Epoch& epoch,

@@ -41,6 +41,7 @@ std::unique_ptr<Flow> Flow::resume_flow(const DeviceTime& now, const SavedFlow& 
   flow->has_traffic_classes_ = true;
   flow->resumption_deadline_ =
       now.monotonic + random.generate_duration(kMinResumptionTimeout, kMaxResumptionTimeout);
+  if (saved.other_cell) flow->record_other_cell(*saved.other_cell);
   if (options.has_tcp_fallback) flow->paths_.set_initial_carrier(saved.carrier);
   for (std::size_t index = 0; index < saved.routes.size(); ++index) {
     Route& route = *flow->routes_.find_route(grant.routes.entries[index].proxy_id);
@@ -72,6 +73,8 @@ std::optional<SavedFlow> Flow::save_flow(const DeviceTime& now) const {
                   .was_time_confirmed = is_time_confirmed_,
                   .renew_at = renew_at_,
                   .carrier = paths_.get_carrier()};
+  if (const CellSelector* cells = paths_.find_cell_selector())
+    saved.other_cell = cells->get_other_cell();
   for (const std::uint8_t index : indexes) {
     if (saved.routes.size() == kRouteCount) break;
     const Route& route = routes_[index];

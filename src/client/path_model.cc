@@ -31,6 +31,7 @@ void increment_count(std::uint8_t& count) { count = std::min(count + 1, UINT8_MA
 
 void PathModel::inherit_state(const PathModel& previous) {
   interval_.inherit_state(previous.interval_);
+  call_deadline_ = previous.call_deadline_;
   if (previous.count_answering_paths() != 0) carrier_ = previous.carrier_;
 }
 
@@ -94,6 +95,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     if (path.due == Priority::kPeriodic) path.due = Priority::kNone;
     has_connected_ |= !is_unavailable;
   }
+  if (std::ranges::any_of(routes_, std::bind_front(&PathModel::is_cell_entry, this)))
+    return is_cell_entry(route) && is_validated && !is_unavailable && !path.is_isolated();
   // In a partition, each side reports the other as lost.
   const bool is_trusted =
       !path.is_isolated() || std::ranges::none_of(routes_, [](const Route& other) {
@@ -112,6 +115,7 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
   has_capacity_ = plan == nullptr || plan->has_capacity;
   has_reply_capacity_ = plan == nullptr || plan->has_reply_capacity;
   needs_plan_ = false;
+  cell_entry_id_ = {};
   const bool is_sender_isolated = Path{.offer = offer}.is_isolated();
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     Route& route = routes_[index];
@@ -208,6 +212,26 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
   round_deadline_ = now + random.generate_duration(1us, get_round_period());
   budget_.start_round(now, interval_.get_interval(), round_deadline_);
   budget_.add_change(now, Change::kNetwork);
+}
+
+void PathModel::record_other_cell(const OtherCellFrame& cell, double phase) {
+  if (!cells_ || cells_->get_other_cell() != cell)
+    cells_ = std::make_unique<CellSelector>(cell, phase);
+}
+
+// The routes that still answer stay open until the new cell's work (I9).
+void PathModel::move_to_cell(MonotonicTime now, Route& route, Duration round_trip) {
+  for (Route& other : routes_) {
+    if (&other != &route && !search_.is_silent() && other.path.timeout_count == 0) continue;
+    other.is_planned = false;
+    other.path = {};
+  }
+  search_ = {};
+  record_epoch(now, route.entry.epoch);
+  cell_entry_id_ = route.entry.proxy_id;
+  needs_plan_ = route.is_planned = true;
+  route.path = {.state = State::kOpening, .due = Priority::kNeeded};
+  route.path.rtt.add_sample(round_trip);
 }
 
 // Returns false if the reply came on a carrier that the flow does not change to. Answering its
@@ -327,6 +351,15 @@ std::size_t PathModel::count_intact_routes() const {
       routes_, [](const Route& route) { return route.is_planned && !route.path.needs_repair(); });
 }
 
+bool PathModel::is_cell_down(MonotonicTime now) const {
+  const auto is_unavailable = [](const Route& route) {
+    return route.path.is_unavailable || route.path.timeout_count != 0 || !route.is_planned;
+  };
+  return now >= overloaded_until_ &&
+         (search_.is_silent() ||
+          (count_answering_paths() == 0 && std::ranges::all_of(routes_, is_unavailable)));
+}
+
 bool PathModel::is_idle() const {
   return std::ranges::none_of(routes_, [](const Route& route) {
     return route.path.is_probing || route.path.due == Priority::kPeriodic;
@@ -357,6 +390,8 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   });
   for (const std::uint8_t index : indexes) serve_route(context, routes_[index]);
   carrier_.send_due_probe(context, is_idle() && !search_.is_silent());
+  if (cells_)
+    cells_->send_due_probes(context, {get_carrier(), is_cell_down(now), now < call_deadline_});
   if (search_.is_silent() && !carrier_.has_fallback()) {
     search_.send_due_attempt(context, get_carrier());
   }
@@ -371,6 +406,7 @@ void PathModel::start_round(MonotonicTime now) {
   search_.record_round(now);
   carrier_.record_round();
   needs_plan_ = true;
+  cell_entry_id_ = {};
   routes_.remove_unused_routes();
   std::size_t keepalive_count = 0;
   for (const std::uint8_t index : rank_routes(routes_)) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "base/random_source.h"
 #include "client/adaptive_interval.h"
+#include "client/cell_selector.h"
 #include "client/path_carrier.h"
 #include "client/path_ranking.h"
 #include "client/path_search.h"
@@ -45,12 +48,27 @@ class PathModel {
   // A message was lost, possibly because of its size.
   void record_large_message_loss() { carrier_.record_large_message_loss(); }
   void record_network_change(MonotonicTime now, RandomSource& random);
+  void record_other_cell(const OtherCellFrame& cell, double phase);
+  // The other cell admits the phone first until `deadline`.
+  void record_call(MonotonicTime deadline) { call_deadline_ = deadline; }
+  // Returns the proxy of the other cell whose route the caller must add and pass to move_to_cell().
+  std::optional<CellSelector::Answer> take_cell_move(MonotonicTime now) {
+    return cells_ ? cells_->take_move(now, is_cell_down(now)) : std::nullopt;
+  }
+  void move_to_cell(MonotonicTime now, Route& route, Duration round_trip);
 
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages, PathOutput& output);
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
 
   // Returns the request for a plan that a keepalive carries, unless the round has one.
   [[nodiscard]] std::optional<RouteReportFrame> make_report() const;
+  // Null unless another cell has the flow's record.
+  [[nodiscard]] CellSelector* find_cell_selector() const { return cells_.get(); }
+  // Returns whether `route` is the first in another cell, and its plan is still to come.
+  [[nodiscard]] bool is_cell_entry(const Route& route) const {
+    return route.entry.proxy_id == cell_entry_id_ && route.path.timeout_count == 0;
+  }
+  [[nodiscard]] MonotonicTime get_call_deadline() const { return call_deadline_; }
   PathSearch& get_search() { return search_; }
   [[nodiscard]] const PathSearch& get_search() const { return search_; }
   [[nodiscard]] PeerRoutes get_message_routes() const {
@@ -79,6 +97,7 @@ class PathModel {
   void revalidate_paths(Route* first_route = nullptr);
   [[nodiscard]] std::size_t count_working_routes() const;
   [[nodiscard]] std::size_t count_intact_routes() const;
+  [[nodiscard]] bool is_cell_down(MonotonicTime now) const;
   // Returns whether no keepalive awaits a reply or its turn in the round.
   [[nodiscard]] bool is_idle() const;
 
@@ -95,6 +114,8 @@ class PathModel {
   AdaptiveInterval interval_;
   CarrierSelector carrier_;
   PathSearch search_;
+  std::unique_ptr<CellSelector> cells_;
+  ProxyId cell_entry_id_{};
   std::vector<Epoch> known_epochs_;
   // The phone opens this many routes without waiting for a plan.
   std::uint8_t required_count_;
@@ -109,6 +130,7 @@ class PathModel {
   MonotonicTime overloaded_until_;  // A proxy's load explains any silence until then.
   // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
   MonotonicTime idle_since_ = kNoDeadline;
+  MonotonicTime call_deadline_;
   MonotonicTime round_deadline_ = kNoDeadline;
   MonotonicTime next_deadline_ = kNoDeadline;
 };

@@ -20,6 +20,9 @@ class PathOutput {
   // Asks which proxy has `address`, or else the next configured one.
   virtual void send_discovery(MonotonicTime now, Carrier carrier,
                               std::optional<SocketAddress> address) = 0;
+  // A discovery in the other cell. Returns its sequence number.
+  virtual std::uint64_t send_cell_probe(MonotonicTime now, const SocketAddress& address,
+                                        const Keepalive& keepalive) = 0;
   virtual void send_mtu_probe(const Route& route) = 0;
   virtual void send_close(const Route& route) = 0;
   virtual bool has_both_ip_versions(const Route& route) = 0;

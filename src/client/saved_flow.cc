@@ -26,20 +26,30 @@ void write_sized_bytes(ByteWriter& writer, ByteView bytes) {
 
 ByteView read_sized_bytes(ByteReader& reader) { return reader.read_bytes(reader.read_u16()); }
 
+template <typename T>
+void write_optional_frame(ByteWriter& writer, const std::optional<T>& frame) {
+  Bytes encoding;
+  if (ByteWriter frame_writer(encoding); frame) write_frame(frame_writer, *frame);
+  write_sized_bytes(writer, encoding);
+}
+
+template <typename T>
+std::optional<T> read_optional_frame(ByteReader& reader) {
+  ByteReader frame_reader(read_sized_bytes(reader));
+  const FrameList frames = read_frames(frame_reader);
+  const T* frame = frame_reader.is_valid() ? find_frame<T>(frames) : nullptr;
+  return frame != nullptr ? std::optional(*frame) : std::nullopt;
+}
+
 void write_route(ByteWriter& writer, const SavedRoute& route) {
   write_address(writer, route.alternate_address);
   write_address(writer, route.observed_address);
-  Bytes offer;
-  if (ByteWriter offer_writer(offer); route.offer) write_frame(offer_writer, *route.offer);
-  write_sized_bytes(writer, offer);
+  write_optional_frame(writer, route.offer);
 }
 
 SavedRoute read_route(ByteReader& reader) {
-  SavedRoute route{read_address(reader), read_address(reader)};
-  ByteReader offer_reader(read_sized_bytes(reader));
-  const FrameList frames = read_frames(offer_reader);
-  if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) route.offer = *offer;
-  return route;
+  return {read_address(reader), read_address(reader),
+          read_optional_frame<GatewayOfferFrame>(reader)};
 }
 
 // An application's clock can be negative. The range keeps differences from overflowing.
@@ -75,6 +85,7 @@ Bytes encode_saved_flow(const SavedFlow& flow, const Digest& owner) {
   write_flag(writer, flow.carrier.transport == Transport::kTcp);
   write_flag(writer, flow.carrier.ip_version == IpVersion::kIpv6);
   for (const SavedRoute& route : flow.routes) write_route(writer, route);
+  write_optional_frame(writer, flow.other_cell);
   writer.write_bytes(compute_sha256({state}));
   return state;
 }
@@ -111,6 +122,7 @@ Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
                   read_flag(reader) ? IpVersion::kIpv6 : IpVersion::kIpv4}};
   while (flow.routes.size() < grant->routes.entries.size())
     flow.routes.push_back(read_route(reader));
+  flow.other_cell = read_optional_frame<OtherCellFrame>(reader);
   if (!reader.is_complete()) return make_error("the saved flow has an invalid field");
   return flow;
 }

@@ -38,6 +38,7 @@ struct SavedFlow {
   ClusterTime renew_at;
   Carrier carrier;
   std::vector<SavedRoute> routes;  // One for each entry of `grant.routes`.
+  std::optional<OtherCellFrame> other_cell;
 };
 
 // `owner` names the configuration that may resume the flow. The result contains its secret.

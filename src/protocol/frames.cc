@@ -84,9 +84,14 @@ struct FrameBodyWriter {
     writer.write_u8(std::min<Duration::rep>(delay, kBusyFlag - 1) |
                     (frame.is_busy ? kBusyFlag : 0));
   }
-  void operator()(const ProxyAddressFrame& frame) const {
-    writer.write_bytes(frame.address.ip.bytes);
-    writer.write_u16(frame.address.port);
+  void write_address(const SocketAddress& address) const {
+    writer.write_bytes(address.ip.bytes);
+    writer.write_u16(address.port);
+  }
+  void operator()(const ProxyAddressFrame& frame) const { write_address(frame.address); }
+  void operator()(const OtherCellFrame& frame) const {
+    write_flag(writer, frame.is_home);
+    for (const SocketAddress& address : frame.proxies) write_address(address);
   }
   void write_proxy_ids(const ProxyIdList& proxy_ids) const {
     for (const ProxyId proxy_id : proxy_ids) writer.write_u64(static_cast<std::uint64_t>(proxy_id));
@@ -167,6 +172,17 @@ void read_route_plan(ByteReader& body, RoutePlanFrame& frame) {
   read_proxy_ids(body, frame.lost_ids);
 }
 
+SocketAddress read_frame_address(ByteReader& body) {
+  return {{body.read_array<16>()}, body.read_u16()};
+}
+
+void read_other_cell(ByteReader& body, OtherCellFrame& frame) {
+  frame.is_home = read_flag(body);
+  do {
+    frame.proxies.push_back(read_frame_address(body));
+  } while (body.has_remaining() && frame.proxies.size() < kRouteCount);
+}
+
 void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
   switch (type) {
     case FragmentFrame::kType:
@@ -225,7 +241,10 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       body.read_remaining();
       break;
     case ProxyAddressFrame::kType:
-      frames.emplace_back(ProxyAddressFrame{{{body.read_array<16>()}, body.read_u16()}});
+      frames.emplace_back(ProxyAddressFrame{read_frame_address(body)});
+      break;
+    case OtherCellFrame::kType:
+      read_other_cell(body, append_empty_frame<OtherCellFrame>(frames));
       break;
     case RouteReportFrame::kType:
       read_route_report(body, append_empty_frame<RouteReportFrame>(frames));

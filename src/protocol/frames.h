@@ -264,13 +264,23 @@ struct SequenceFloorFrame {
   std::uint32_t highest_number = 0;
 };
 
+// Downlink, beside a RoutesFrame: the other cell that has the flow's record.
+struct OtherCellFrame {
+  static constexpr std::uint8_t kType = 0x30;
+
+  bool is_home = false;                // The phone is a guest of the sender's cell.
+  std::vector<SocketAddress> proxies;  // 1 to kRouteCount of that cell's, best first.
+
+  friend bool operator==(const OtherCellFrame&, const OtherCellFrame&) = default;
+};
+
 using Frame =
     std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, SequenceFloorFrame,
                  RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame,
                  CloseFrame, RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame,
                  AlternateRoutesFrame, LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame,
                  GatewayNameFrame, RenewFrame, RefusalFrame, RouteReportFrame, RoutePlanFrame,
-                 ProxyAddressFrame, OverloadFrame>;
+                 ProxyAddressFrame, OverloadFrame, OtherCellFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

@@ -80,7 +80,8 @@ void ProxyLifecycle::publish_view() {
   view.worker = {.key_ring = inputs_.key_ring,
                  .route_planner = std::make_shared<RoutePlanner>(proxies),
                  .revocations = inputs_.revocations,
-                 .expected_trunk_count = count_gateway_workers(view.trunk_addresses)};
+                 .expected_trunk_count = count_gateway_workers(view.trunk_addresses),
+                 .other_cells = std::make_shared<OtherCells>(*inputs_.cell_map)};
   environment_.publish_view(view);
 }
 

@@ -17,6 +17,7 @@ struct ControlInputs {
   std::shared_ptr<const PartitionMap> partition_map;
   std::optional<std::uint32_t> generation;
   std::shared_ptr<const StoreList> store_list;
+  std::shared_ptr<const CellMap> cell_map = std::make_shared<CellMap>();
 };
 
 struct ControlStatus {

@@ -78,6 +78,7 @@ class ProxyProcess final : private ProxyEnvironment {
 
   void update_inputs() {
     inputs_.key_ring = node_.get_key_ring();
+    inputs_.cell_map = node_.get_cell_map();
     inputs_.store_list = control_.get_store_list();
     lifecycle_.set_inputs(net::read_monotonic_time(), inputs_);
   }

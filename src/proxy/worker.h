@@ -172,6 +172,7 @@ class Worker {
   // Returns false if the keepalive should get no reply.
   bool add_route_updates(const Flow& flow, const FrameList& frames, bool is_new_path,
                          GatewayId offered_id, FrameList& reply);
+  bool admit_discovery(TrafficClass traffic_class);
   void send_notices();
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   void use_restored_hint(const EndpointId& endpoint, ByteView frame);
@@ -212,6 +213,7 @@ class Worker {
   std::optional<OverloadFrame> overload_frame_;
   PeerMonitor peers_;
   RouteCapacity capacity_{.weight = options_.weight};
+  RouteAllowance arrival_allowance_;  // Of idle phones from another cell.
   KeepaliveDelayMeter keepalive_delays_{options_.keepalive.interval};
   NoticeScan notices_;
   HintTable hints_;

@@ -71,9 +71,7 @@ void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteVie
   if (Flow* flow = flows_.find_flow(header->flow_id)) {
     receive_datagram(*flow, *header, source, datagram);
   } else if (header->epoch == Epoch{} && source.transport == Transport::kUdp &&
-             is_link_congested()) {
-    // After an outage, a fleet sends discoveries although its routes work. Each would cost a store
-    // read and a new route.
+             !admit_discovery(header->traffic_class)) {
     count_drop(DropReason::kOverload);
   } else {
     load_flow(header->flow_id, source, datagram);

@@ -59,11 +59,21 @@ bool Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
     return false;
   }
   const bool is_ipv4 = flow.path.address.ip.is_ipv4();
-  const bool needs_routes =
-      has_lost_route || (digest != 0 && digest != planner.compute_digest(plan, is_ipv4));
+  // The digest covers the other cell too, unless a reply with UNAVAILABLE has no room for that.
+  const CellId home = get_key_cell(flow.key_id);
+  const std::uint32_t cell_digest =
+      report != nullptr && find_frame<UnavailableFrame>(reply) == nullptr
+          ? view_.other_cells->get_digest(home)
+          : 0;
+  const std::uint32_t expected_digest =
+      std::max(planner.compute_digest(plan, is_ipv4) ^ cell_digest, 1U);
+  const bool needs_routes = has_lost_route || (digest != 0 && digest != expected_digest);
   if (needs_routes) {
     ++statistics_.route_list_count;
-    reply.emplace_back(RoutesFrame{planner.make_route_list(plan, is_ipv4)});
+    reply.emplace_back(
+        RoutesFrame{{expected_digest, planner.make_route_list(plan, is_ipv4).entries}});
+    if (cell_digest != 0)
+      reply.emplace_back(view_.other_cells->make_frame(home, flow.endpoint, is_ipv4));
   }
   if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
     reply.emplace_back(AlternateRoutesFrame{planner.make_route_list(plan, !is_ipv4)});
@@ -89,6 +99,18 @@ bool Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
   std::ranges::for_each(planned_ids, add_if_lost);
   reply.emplace_back(std::move(frame));
   return true;
+}
+
+// Each costs a store read and new routes. After an outage, a fleet sends them although its routes
+// work, and after a region's loss, all of its phones do.
+bool Worker::admit_discovery(TrafficClass traffic_class) {
+  if (traffic_class == TrafficClass::kPathCheck) return true;
+  if (is_link_congested()) return false;
+  return traffic_class != TrafficClass::kNewRoute ||
+         (overload_.get_level() < ShedLevel::kHandshakes &&
+          (!capacity_.is_rate_measured ||
+           arrival_allowance_.try_admit_route(now_, capacity_.route_rate, options_.worker_count,
+                                              RouteNeed::kMove)));
 }
 
 void Worker::send_notices() {

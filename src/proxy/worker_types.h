@@ -11,6 +11,7 @@
 #include "protocol/timing.h"
 #include "protocol/trunk_messages.h"
 #include "proxy/address_hint.h"
+#include "proxy/other_cells.h"
 #include "proxy/overload_monitor.h"
 #include "proxy/phone_path.h"
 
@@ -50,6 +51,7 @@ struct WorkerView {
   std::shared_ptr<const RoutePlanner> route_planner;
   std::shared_ptr<const Revocations> revocations;
   std::size_t expected_trunk_count = 0;  // Of all registered gateways' workers.
+  std::shared_ptr<const OtherCells> other_cells = std::make_shared<OtherCells>();
 };
 
 // The effects of a Worker. No method may call back into the Worker. Views are valid during the

@@ -59,6 +59,9 @@ struct FrameDescriber {
   std::string operator()(const RouteReportFrame& frame) const {
     return fmt::format("report({}){}", frame.open_count, describe_proxies(frame.proxy_ids));
   }
+  std::string operator()(const OtherCellFrame& frame) const {
+    return frame.is_home ? "home_cell" : "partner_cell";
+  }
   std::string operator()(const ProxyAddressFrame& frame) const { return to_string(frame.address); }
   std::string operator()(const RoutePlanFrame& frame) const {
     return fmt::format("plan({}{}){}", frame.route_count, frame.has_capacity ? "" : " full",
