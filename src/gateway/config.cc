@@ -156,6 +156,10 @@ Result<GatewayConfig> reload_gateway_config(const std::string& path,
     config.batch_interval =
         root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
     read_trunk_table(root["trunk"], config);
+    if (const ConfigValue value = root["cell_link"]["listen_address"]; value.is_present()) {
+      config.cell_link_listen_address = value.read_address();
+      check_port_range(value, config.cell_link_listen_address->port, 1);
+    }
     read_sip_table(root["sip"], config);
     read_core_table(root["core"], config);
     core_tls_files = read_core_tls_table(root["core"]["tls"], config);

@@ -7,6 +7,9 @@
 //   listen_address = "192.0.2.1:7500"    # worker i listens on port 7500 + i
 //   advertised_address = "192.0.2.1:7500"  # required if listen_address is a wildcard
 //
+//   [cell_link]                          # optional
+//   listen_address = "192.0.2.1:7510"    # for the gateways of other cells
+//
 //   [sip]
 //   listen_address = "192.0.2.1:5060"    # UDP and TCP
 //   advertised_address = "edge.example.net:5060"  # required if listen_address is a wildcard
@@ -62,6 +65,8 @@ struct GatewayConfig {
   // Of worker 0. The other workers use the following ports.
   SocketAddress trunk_listen_address;
   SocketAddress trunk_advertised_address;
+
+  std::optional<SocketAddress> cell_link_listen_address;
 
   SocketAddress sip_listen_address;
   sip::GatewayOptions sip;

@@ -170,6 +170,26 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   }
 }
 
+std::size_t EndpointLocator::send_queries(MonotonicTime now, const PresenceQuery& query,
+                                          QueryScope scope) {
+  const EndpointId& endpoint = query.endpoint;
+  ProxyTrunks& trunks = get_trunks(endpoint);
+  const EndpointState& state = get_state(now, endpoint);
+  const std::size_t proxy_count = trunks.get_proxy_count();
+  if (proxy_count == 0) return 0;
+  const auto send_to_proxies = [&](const auto& proxies) {
+    return std::ranges::count_if(proxies, [&](ProxyId proxy_id) {
+      return trunks.send_message(proxy_id, endpoint, query, state.identity);
+    });
+  };
+  if (scope == QueryScope::kCandidates) return send_to_proxies(list_candidates(endpoint, state));
+  if (proxy_count > kPartialSearchProxyCount &&
+      full_search_limiter_.try_acquire(now, state.identity, proxy_count)) {
+    return send_to_proxies(trunks.list_proxies());
+  }
+  return send_to_proxies(trunks.rank_proxies(endpoint, kPartialSearchProxyCount));
+}
+
 void EndpointLocator::expedite_search(EndpointState& state) {
   if (!state.search || state.search->awaited_absence_count != 0) return;
   state.search->next_search_at = state.search->last_search_at + kMinSearchInterval;

@@ -49,6 +49,14 @@ enum class SearchResult : std::uint8_t {
   kNoTrunk,  // No proxy with a trunk has it, and one that may have it has no trunk.
 };
 
+// Queries from this number upward are no part of a search, and decide nothing about its messages.
+inline constexpr std::uint32_t kFirstCellQueryNumber = std::uint32_t{1} << 31;
+
+enum class QueryScope : std::uint8_t {
+  kCandidates,
+  kAllProxies,  // Beyond a global rate, only the first 24 by placement.
+};
+
 struct RankedProxies {
   ProxyIdList proxies;                // Best first.
   std::size_t last_resort_count = 0;  // From the first congested proxy to the end.
@@ -78,6 +86,8 @@ class EndpointLocator {
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void record_doubt(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);
+  // Returns how many proxies it has asked. Requires a number from kFirstCellQueryNumber upward.
+  std::size_t send_queries(MonotonicTime now, const PresenceQuery& query, QueryScope scope);
   // A new message must not wait for the interval that follows an unsuccessful search.
   static void expedite_search(EndpointState& state);
   [[nodiscard]] SearchResult handle_report(MonotonicTime now, ProxyId proxy_id,

@@ -413,6 +413,10 @@ void Relay::handle_presence(ProxyId proxy_id, PresenceReport report) {
   const EndpointId& endpoint = report.endpoint;
   if (report.query_number != 0 && is_revoked(report)) report.is_present = false;
   learn_identity(endpoint, report.identity);
+  if (report.query_number >= kFirstCellQueryNumber) {
+    if (report.is_present) locator_.confirm_holder(now_, endpoint, proxy_id);
+    return output_.report_presence(report.query_number, report.is_present);
+  }
   if (report.is_present && report.query_number == 0) {
     locator_.record_doubt(now_, endpoint, proxy_id);
     return sender_.skip_route(now_, endpoint, proxy_id);

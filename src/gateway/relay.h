@@ -32,6 +32,8 @@ struct UplinkMessage {
   ProxyId proxy_id{};
   std::optional<Detour> detour;        // Set if another gateway has passed the message on.
   bool is_first_transmission = false;  // Of the latest fragment, if the phone says so.
+  std::optional<CellId> guest_home;    // As in RelayedFrame.
+  std::optional<CellId> serving_cell;  // Set if a gateway of that other cell has passed it on.
 };
 
 // A proxy has validated `address` for a flow.
@@ -56,6 +58,7 @@ class RelayOutput : public TrunkOutput {
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
   virtual void report_path(const PathReport& /*path*/) {}
+  virtual void report_presence(std::uint32_t /*query_number*/, bool /*is_present*/) {}
 };
 
 struct RelayStatistics {
@@ -101,6 +104,15 @@ class Relay final : private SenderLink {
   // the phone of `endpoint` is heard again. RelayOutput may call both, but not in complete_send().
   void watch_path(const UplinkMessage& message);
   void watch_paths(const EndpointId& endpoint);
+  // Returns how many proxies it has asked. Each that answers leads to report_presence().
+  std::size_t query_presence(MonotonicTime now, const PresenceQuery& query, QueryScope scope) {
+    return locator_.send_queries(now, query, scope);
+  }
+  // Requires that complete_send() has yet to report `message_number`.
+  [[nodiscard]] ByteView get_pending_message(const EndpointId& endpoint,
+                                             std::uint64_t message_number) {
+    return sender_.get_content(endpoint, message_number);
+  }
 
   // `certified_id` is the proxy that the peer's certificate names.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,

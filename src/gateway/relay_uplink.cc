@@ -26,12 +26,11 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
     ByteWriter encoded(buffer);
     write_frame(encoded, FragmentFrame{message.key.id, message.key.deadline, index, count,
                                        remainder.first(std::min(remainder.size(), kFragmentSize))});
+    RelayedFrame relayed{message.key.peer,        message.identity,      encoded.get_written(),
+                         message.flow_created_at, message.phone_address, message.certificate_tag};
+    relayed.guest_home = message.guest_home;
     locator_.get_trunks(message.key.peer)
-        .send_message(message.proxy_id, message.key.peer,
-                      DetouredFrame{detour,
-                                    {message.key.peer, message.identity, encoded.get_written(),
-                                     message.flow_created_at, message.phone_address,
-                                     message.certificate_tag}},
+        .send_message(message.proxy_id, message.key.peer, DetouredFrame{detour, relayed},
                       hash_identity(message.identity));
   }
 }
@@ -139,7 +138,8 @@ void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
                                relayed.certificate_tag,
                                proxy_id,
                                detoured != nullptr ? std::optional(detoured->detour) : std::nullopt,
-                               relayed.is_first_transmission});
+                               relayed.is_first_transmission,
+                               relayed.guest_home});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;

@@ -113,6 +113,11 @@ class MessageSender {
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& peer,
                                                 Bytes&& content, const SendOptions& options = {});
 
+  // Requires that the message is pending.
+  [[nodiscard]] ByteView get_content(const EndpointId& peer, std::uint64_t message_number) {
+    return find_message(peer, message_number)->content;
+  }
+
   // Returns a number that no message will have.
   std::uint64_t reserve_message_number() { return ++last_number_; }
   void skip_message_numbers(std::uint64_t count) { last_number_ += count; }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "protocol/cell_map.h"
 #include "protocol/frames.h"
 #include "protocol/limits.h"
 #include "protocol/wire_fields.h"
@@ -38,6 +39,7 @@ enum class ExtensionType : std::uint8_t {
   kPriority = 0x50,
   kEpoch = 0x58,
   kFence = 0x59,
+  kGuestHome = 0x60,
 };
 
 void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
@@ -229,6 +231,10 @@ struct TrunkExtensionWriter {
       write_header(ExtensionType::kPriority, 1);
       writer.write_u8(static_cast<std::uint8_t>(relayed.priority));
     }
+    if (relayed.guest_home) {
+      write_header(ExtensionType::kGuestHome, 1);
+      writer.write_u8(static_cast<std::uint8_t>(*relayed.guest_home));
+    }
     if (relayed.phone_address) {
       write_header(ExtensionType::kPhoneAddress, 18);
       writer.write_bytes(relayed.phone_address->ip.bytes);
@@ -305,6 +311,10 @@ struct TrunkExtensionReader {
     relayed.is_first_transmission |= type == ExtensionType::kFirstTransmission;
     relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
+    if (type == ExtensionType::kGuestHome) {
+      relayed.guest_home = CellId{value.read_u8()};
+      if (static_cast<std::size_t>(*relayed.guest_home) >= kMaxCellCount) value.set_failed();
+    }
     if (type == ExtensionType::kPriority) {
       relayed.priority = std::min(MessagePriority{value.read_u8()}, MessagePriority::kNewCall);
     }

@@ -20,6 +20,8 @@
 
 namespace sigedge {
 
+enum class CellId : std::uint8_t;
+
 // Names one trunk of a worker. Never reused.
 using TrunkId = std::uint64_t;
 
@@ -136,6 +138,7 @@ struct RelayedFrame {
   MessagePriority priority{};  // Of a fragment's message.
 
   std::optional<ReturnRequest> return_request;  // Unless the named gateway is the only one.
+  std::optional<CellId> guest_home;             // With a fragment of a flow that is another cell's.
 };
 
 // Gateway to proxy.

@@ -1,5 +1,6 @@
 // The part of Worker that handles one datagram or one relayed frame.
 
+#include "protocol/cell_map.h"
 #include "proxy/worker.h"
 
 namespace sigedge::proxy {
@@ -281,6 +282,10 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   PlaintextBuffer buffer;
   RelayedFrame relayed = make_relayed_frame(flow, fragment, buffer);
   if (is_checked_path(flow, source)) relayed.phone_address = flow.path.address;
+  if (const CellId home = get_key_cell(flow.key_id);
+      home != get_key_cell(view_.key_ring->get_active_key_id())) {
+    relayed.guest_home = home;
+  }
   const bool needs_offer = trunks_.relay_fragment(now_, flow.id, relayed, fragment, name);
 
   FrameList reply;

@@ -45,8 +45,8 @@ std::optional<TokenContent> read_uri_token(const KeyRing& key_ring, const std::o
   const std::string token = get_uri_token(uri);
   if (token.empty()) return std::nullopt;
   // The sender is authenticated, so a token that names it in the clear needs no verification.
-  const auto named_endpoint = decode_endpoint_token(token);
-  return named_endpoint ? TokenContent{*named_endpoint} : verify_token(key_ring, token);
+  const auto content = decode_endpoint_token(token);
+  return content ? content : verify_token(key_ring, token);
 }
 
 // Only a core that knows this header removes it, so it never has a private identity. The core
@@ -93,9 +93,9 @@ std::string make_contact_tag_parameter(const KeyRing& key_ring, const EndpointId
 bool has_target_of_endpoint(const KeyRing& key_ring, const RouteSet& routes, const Uri& route) {
   const auto target =
       verify_token(key_ring, get_target_token(parse_uri(routes.get_target()).value_or(Uri{})));
+  const auto owner = decode_endpoint_token(get_uri_token(route));
   // With a private token, the result would tell its holder whether a suspect owns it.
-  return target && !target->is_private &&
-         decode_endpoint_token(get_uri_token(route)) == target->endpoint;
+  return target && !target->is_private && owner && owner->endpoint == target->endpoint;
 }
 
 void replace_status_line(MessageEditor& editor, std::string_view line) {
@@ -132,10 +132,11 @@ Bytes answer_request_for_revoked_path(const Message& request, Status status,
 }  // namespace
 
 GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing> key_ring,
-                           std::uint8_t worker_index)
+                           std::uint8_t worker_index, CellId cell)
     : options_(std::move(options)),
       key_ring_(std::move(key_ring)),
       worker_index_(worker_index),
+      cell_(cell),
       own_location_(options_.advertised_address +
                     std::string(get_transport_parameter(options_.get_named_transport()))) {}
 
@@ -181,11 +182,13 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
     if (has_contact_token(message)) {
       return {proxied.answer_message(Outcome::kInvalidRoute, {403, "Contact Has A Token"})};
     }
-    const std::string uri =
-        fmt::format("sip:{}@{}{}", make_endpoint_token(*key_ring_, endpoint), own_location_,
-                    own_location_.size() <= kMaxTaggedLocationSize
-                        ? make_contact_tag_parameter(*key_ring_, endpoint, message)
-                        : "");
+    // A guest registers the same Path as at its home.
+    const CellId home = flow.cells.value_or(TokenCells{}).home;
+    const std::string uri = fmt::format(
+        "sip:{}@{}{}", make_endpoint_token(*key_ring_, endpoint, {home, home}), own_location_,
+        own_location_.size() <= kMaxTaggedLocationSize
+            ? make_contact_tag_parameter(*key_ring_, endpoint, message)
+            : "");
     editor.add_header(HeaderType::kPath,
                       {make_path(uri, has_certificate ? BindingOwner{identity, flow.created_at,
                                                                      flow.certificate_tag}
@@ -213,8 +216,8 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
       editor.prepend_header(HeaderType::kSupported, {"path"});
     }
   }
-  return message.is_request() ? route_uplink_request(endpoint, endpoint_secret, proxied)
-                              : route_uplink_response(endpoint, proxied);
+  return message.is_request() ? route_uplink_request(endpoint, flow, endpoint_secret, proxied)
+                              : route_uplink_response(endpoint, flow, proxied);
 }
 
 // CANCEL and ACK need their INVITE's branch and Call-ID, also if a key has been removed since.
@@ -236,7 +239,7 @@ DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& f
   ProxiedMessage proxied(frame);
   const Message& message = proxied.get_message();
   const ReturnPath return_path{get_response_destination(source, message.top_via),
-                               message.top_via.sent_by.port, worker_index_};
+                               message.top_via.sent_by.port, worker_index_, cell_};
   DownlinkDecision decision;
   if (auto rejection = proxied.validate_message()) {
     decision = {std::move(*rejection)};
@@ -292,7 +295,7 @@ std::optional<Decision> GatewayRules::check_proxy_require(const ProxiedMessage& 
 }
 
 UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
-                                                  ByteView endpoint_secret,
+                                                  const FlowDetails& flow, ByteView endpoint_secret,
                                                   ProxiedMessage& request) const {
   if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   RouteSet& routes = request.get_routes();
@@ -324,7 +327,8 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   }
 
   const bool is_private = requests_privacy || (dialog && dialog->is_private);
-  SenderEditor sender(*key_ring_, endpoint, request.get_editor(), is_private, endpoint_secret);
+  SenderEditor sender(*key_ring_, endpoint, flow.cells, request.get_editor(), is_private,
+                      endpoint_secret);
   sender.edit_headers();
   translate_references_for_core(request.get_editor());
   if (request.can_create_dialog()) {
@@ -336,10 +340,11 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   request.add_via(options_.get_named_transport(), options_.advertised_address,
                   {needs_rport ? ";rport;" : ";", kViaTokenParameter, "=", sender.conceal_vias()});
   return {request.forward_message(options_.max_core_message_size), std::nullopt,
-          std::move(next_hop)};
+          std::move(next_hop), dialog ? std::optional(dialog->get_cells().origin) : std::nullopt};
 }
 
 UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
+                                                   const FlowDetails& flow,
                                                    ProxiedMessage& response) const {
   const Message& message = response.get_message();
   const auto return_path =
@@ -355,7 +360,7 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
                         {make_reason_header("revoked")});
   }
   const bool is_private = is_private_response(message);
-  SenderEditor sender(*key_ring_, endpoint, editor, is_private);
+  SenderEditor sender(*key_ring_, endpoint, flow.cells, editor, is_private);
   sender.edit_headers();
   if (is_private) {
     // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
@@ -367,7 +372,7 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
     if (own_entry != entries.end()) sender.conceal_response_routes(own_entry - entries.begin());
   }
   Decision decision = response.forward_message(options_.max_core_message_size);
-  return {std::move(decision), return_path};
+  return {std::move(decision), return_path, {}, return_path->cell};
 }
 
 std::optional<TokenContent> GatewayRules::consume_dialog_route(
@@ -406,8 +411,8 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
   const Message& message = request.get_message();
   auto recipient = consume_recipient(request.get_routes());
   if (!recipient && (message.method == "CANCEL" || message.method == "ACK")) {
-    if (const auto endpoint = invite_recipients_.find_value(message)) {
-      recipient = Recipient{.content = {*endpoint}};
+    if (const auto entry = invite_recipients_.find_value(message)) {
+      recipient = Recipient{.content = {.endpoint = entry->first, .cells = {{entry->second}}}};
     }
   }
   if (!recipient) {
@@ -419,6 +424,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
   }
   std::optional<std::string> scope_parameter = make_scope_parameter(*recipient, message);
   if (!scope_parameter) return {request.answer_message(Outcome::kInvalidRoute, kUnknownDialog)};
+  const CellId home = recipient->content.get_cells().home;
   if (recipient->binding_route) {
     if (revocations_ && has_blocked_owner(*recipient->binding_route, *revocations_)) {
       return {request.answer_message(Outcome::kUnreachable, kFlowFailed,
@@ -435,7 +441,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
       append_parts(*scope_parameter, {";", kRegisteredViaParameter});
     }
     if (message.method == "INVITE")
-      invite_recipients_.add_invite(message, recipient->content.endpoint);
+      invite_recipients_.add_invite(message, {recipient->content.endpoint, home});
   }
 
   if (!recipient->content.call_id.empty()) {
@@ -444,7 +450,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
     request.get_routes().append_entries(recipient->routes);
   }
   if (request.can_create_dialog()) {
-    request.add_record_route(recipient->token, options_.advertised_address,
+    request.add_record_route(make_dialog_token(*recipient), options_.advertised_address,
                              options_.get_named_transport());
   }
   if (find_parameter(message.top_via.parameters, "rport")) {
@@ -458,7 +464,9 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
   request.add_via(Transport::kUdp, options_.advertised_address,
                   {*scope_parameter, ";", kViaTokenParameter, "=", token.token, ";",
                    kListTagParameter, "=", token.list_tag});
-  return {request.forward_message(), endpoint};
+  DownlinkDecision decision{request.forward_message(), endpoint};
+  decision.cells = {home, std::nullopt, !recipient->binding_route && is_in_dialog(message)};
+  return decision;
 }
 
 DownlinkDecision GatewayRules::route_downlink_response(ProxiedMessage& response) const {
@@ -468,9 +476,13 @@ DownlinkDecision GatewayRules::route_downlink_response(ProxiedMessage& response)
     return {{Outcome::kInvalidRoute}};
   }
   if (!content->vias.empty()) restore_concealed_headers(response.get_editor(), *content);
-  if (message.cseq_method != "INVITE") return {response.forward_message(), content->endpoint};
-  return {response.forward_message(), content->endpoint, std::string(message.top_via.branch),
-          message.status_code};
+  DownlinkDecision decision{response.forward_message(), content->endpoint};
+  decision.cells = {content->get_cells().home, content->get_cells().origin, /*is_in_dialog=*/true};
+  if (message.cseq_method == "INVITE") {
+    decision.invite_branch = message.top_via.branch;
+    decision.status_code = message.status_code;
+  }
+  return decision;
 }
 
 void GatewayRules::restore_concealed_headers(MessageEditor& response,
@@ -550,6 +562,14 @@ std::optional<std::string> GatewayRules::make_scope_parameter(const Recipient& r
     if (request.method != "ACK") return std::nullopt;
   }
   return fmt::format(";{}={}", kPrivateParameter, recipient.token.substr(0, kPrivateTokenIdLength));
+}
+
+// The phone's requests in the dialog return to this cell's pool. Only its own dialog's messages can
+// make a private token.
+std::string GatewayRules::make_dialog_token(const Recipient& recipient) const {
+  const TokenCells cells = recipient.content.get_cells();
+  if (recipient.content.is_private || cells.origin == cell_) return recipient.token;
+  return make_endpoint_token(*key_ring_, recipient.content.endpoint, {cells.home, cell_});
 }
 
 bool GatewayRules::is_advertised_address(const HostPort& host_port) const {

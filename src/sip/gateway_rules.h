@@ -51,12 +51,14 @@ struct FlowDetails {
   std::optional<ClusterTime> created_at;
   std::optional<std::uint32_t> certificate_tag;
   std::optional<Submission> submission;
+  std::optional<TokenCells> cells;  // Absent if the deployment has only cell 0.
 };
 
 // A forwarded request goes to the configured core, and a forwarded response along `return_path`.
 struct UplinkDecision : Decision {
   std::optional<ReturnPath> return_path;
   std::string next_hop;  // HOST:PORT of a forwarded request's first Route; empty if it has none.
+  std::optional<CellId> core_cell;  // Whose pool has the node of a response or of a route set.
 };
 
 struct DownlinkDecision : Decision {
@@ -65,13 +67,14 @@ struct DownlinkDecision : Decision {
   std::string invite_branch;
   std::uint32_t status_code = 0;
   ReturnPath return_path;  // Of a request, whether or not it is forwarded.
+  RecipientCells cells;
 };
 
 // The core-facing half of the stateless proxy; docs/sip.md lists its rules.
 class GatewayRules {
  public:
   GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing> key_ring,
-               std::uint8_t worker_index = 0);
+               std::uint8_t worker_index = 0, CellId cell = {});
 
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring) { key_ring_ = std::move(key_ring); }
   void set_revocations(std::shared_ptr<const Revocations> revocations) {
@@ -108,9 +111,10 @@ class GatewayRules {
   [[nodiscard]] std::optional<Decision> check_proxy_require(const ProxiedMessage& request) const;
 
   Digest select_endpoint_secret(const EndpointId& endpoint, const Message& request);
-  UplinkDecision route_uplink_request(const EndpointId& endpoint, ByteView endpoint_secret,
-                                      ProxiedMessage& request) const;
-  UplinkDecision route_uplink_response(const EndpointId& endpoint, ProxiedMessage& response) const;
+  UplinkDecision route_uplink_request(const EndpointId& endpoint, const FlowDetails& flow,
+                                      ByteView endpoint_secret, ProxiedMessage& request) const;
+  UplinkDecision route_uplink_response(const EndpointId& endpoint, const FlowDetails& flow,
+                                       ProxiedMessage& response) const;
   // Removes the entries up to the first with a token, and returns its content. If `owner` is set,
   // only its tokens count.
   std::optional<TokenContent> consume_dialog_route(const std::optional<EndpointId>& owner,
@@ -127,16 +131,18 @@ class GatewayRules {
   // a dialog for which its private token was not issued.
   [[nodiscard]] std::optional<std::string> make_scope_parameter(const Recipient& recipient,
                                                                 const Message& request) const;
+  [[nodiscard]] std::string make_dialog_token(const Recipient& recipient) const;
   [[nodiscard]] bool is_advertised_address(const HostPort& host_port) const;
 
   GatewayOptions options_;
   std::shared_ptr<const KeyRing> key_ring_;
   std::shared_ptr<const Revocations> revocations_;  // May be null.
-  // Which phone got the core's INVITEs. Their CANCEL and ACK must repeat the Route (RFC 3261
-  // section 9.1), but OpenSIPS omits one that came from a Path.
-  RecentInvites<EndpointId> invite_recipients_;
+  // Which phone, with its home, got the core's INVITEs. Their CANCEL and ACK must repeat the Route
+  // (RFC 3261 section 9.1), but OpenSIPS omits one that came from a Path.
+  RecentInvites<std::pair<EndpointId, CellId>> invite_recipients_;
   RecentInvites<Digest> invite_secrets_;  // Of the phones' anonymous INVITEs.
   std::uint8_t worker_index_;
+  CellId cell_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
   Status probe_status_ = {200, "OK"};
   bool core_supports_owner_updates_ = false;

@@ -22,14 +22,14 @@ constexpr LocalResponse kCoreBusy{{503, "Service Unavailable"}, "core-busy"};
 GatewayTransactions::GatewayTransactions(GatewayTransactionOutput& output)
     : output_(output), sender_(output), requests_(kGatewayTableLimits, kGatewaySegmentCount) {}
 
-void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint,
-                                       Bytes content) {
+void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content,
+                                       const std::optional<RecipientCells>& cells) {
   const Message message = parse_message(to_string_view(content));
   if (!message.is_request()) {
     if (absorb_surplus_response(endpoint, message)) return;
     record_response(now, endpoint, message);
   }
-  sender_.send_message(now, endpoint, message, std::move(content));
+  sender_.send_message(now, endpoint, message, std::move(content), cells);
 }
 
 Reception GatewayTransactions::receive_request(MonotonicTime now, const EndpointId& endpoint,

@@ -74,7 +74,8 @@ class GatewayTransactions {
   explicit GatewayTransactions(GatewayTransactionOutput& output);
 
   // Sends a well-formed message on the flow of `endpoint`.
-  void send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content);
+  void send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content,
+                    const std::optional<RecipientCells>& cells = {});
   // As in TransactionSender.
   std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
                                                   std::optional<SendOutcome> outcome,

@@ -2,6 +2,7 @@
 
 #include "base/socket_address.h"
 #include "protocol/transport.h"
+#include "sip/token_cells.h"
 
 namespace sigedge::sip {
 
@@ -27,6 +28,7 @@ struct ReturnPath {
   std::uint16_t listening_port = 0;
   // The gateway worker that received the request, and so owns the connection from `source`.
   std::uint8_t worker_index = 0;
+  CellId cell{};  // Of that gateway.
 
   friend bool operator==(const ReturnPath&, const ReturnPath&) = default;
 };

@@ -23,8 +23,13 @@ bool starts_anonymous_call(const Message& message) {
 }  // namespace
 
 SenderEditor::SenderEditor(const KeyRing& key_ring, const EndpointId& endpoint,
-                           MessageEditor& editor, bool is_private, ByteView endpoint_secret)
-    : key_ring_(key_ring), endpoint_(endpoint), editor_(editor), is_private_(is_private) {
+                           const std::optional<TokenCells>& cells, MessageEditor& editor,
+                           bool is_private, ByteView endpoint_secret)
+    : key_ring_(key_ring),
+      endpoint_(endpoint),
+      cells_(cells),
+      editor_(editor),
+      is_private_(is_private) {
   const Message& message = editor.get_message();
   if (starts_anonymous_call(message)) {
     core_call_id_ = derive_call_alias(endpoint_secret, message.get_value(HeaderType::kCallId));
@@ -83,7 +88,8 @@ std::string SenderEditor::take_elements(HeaderType type) {
 }
 
 std::string SenderEditor::make_token(TokenContent content) const {
-  if (!has_private_tokens_) return make_endpoint_token(key_ring_, endpoint_);
+  content.cells = cells_;
+  if (!has_private_tokens_) return make_endpoint_token(key_ring_, endpoint_, content.get_cells());
   const Message& message = editor_.get_message();
   const std::string_view call_id = message.get_value(HeaderType::kCallId);
   content.endpoint = endpoint_;

@@ -13,8 +13,9 @@ class SenderEditor {
  public:
   // `key_ring` and `editor` must outlive it.
   // A request with an anonymous sender needs `endpoint_secret`.
-  SenderEditor(const KeyRing& key_ring, const EndpointId& endpoint, MessageEditor& editor,
-               bool is_private, ByteView endpoint_secret = {});
+  SenderEditor(const KeyRing& key_ring, const EndpointId& endpoint,
+               const std::optional<TokenCells>& cells, MessageEditor& editor, bool is_private,
+               ByteView endpoint_secret = {});
 
   // Edits Privacy, Contact and Call-ID.
   void edit_headers();
@@ -31,6 +32,7 @@ class SenderEditor {
 
   const KeyRing& key_ring_;
   EndpointId endpoint_;
+  std::optional<TokenCells> cells_;
   MessageEditor& editor_;
   std::optional<std::string> core_call_id_;  // Set if it differs from the phone's.
   bool is_private_;

@@ -13,8 +13,10 @@
 namespace sigedge::sip {
 namespace {
 
-// Makes both token sizes multiples of 3 bytes, so that each token has exactly one encoding.
+// Makes all token sizes multiples of 3 bytes, so that each token has exactly one encoding.
 constexpr std::size_t kTokenTagSize = 11;
+// Unless both cells are 0, they and a zero byte follow the ID in an endpoint token.
+constexpr std::size_t kCellPayloadSize = EndpointId::kSize + 3;
 constexpr std::size_t kReturnPathSize = 22;
 constexpr std::size_t kListTagSize = 12;
 constexpr std::size_t kContactTagSize = 9;
@@ -26,6 +28,8 @@ constexpr std::uint8_t kWorkerIndexMask = 0x7f;
 constexpr std::size_t kSaltSize = 16;
 constexpr std::size_t kMinPrivateTokenSize = kSaltSize + EndpointId::kSize + kAeadTagSize;
 constexpr std::size_t kTextBlockSize = 96;
+// Is added to a cell's ID in that text.
+constexpr char kFirstCellCharacter = '0';
 
 // The first byte of the authenticated data, which separates the uses of the key.
 constexpr ByteArray<1> kEndpointDomain = {1};
@@ -69,10 +73,39 @@ std::string encode_token(const ByteArray<PayloadSize>& payload, const Digest& ta
 
 template <std::size_t PayloadSize>
 std::optional<Token<PayloadSize>> decode_token(std::string_view text) {
+  if (text.size() != Token<PayloadSize>::kSize / 3 * 4) return std::nullopt;
   const auto bytes = decode_base64url(text);
   if (!bytes || bytes->size() != Token<PayloadSize>::kSize) return std::nullopt;
   ByteReader reader(to_byte_view(*bytes));
   return Token<PayloadSize>{reader.read_array<PayloadSize>(), reader.read_array<kTokenTagSize>()};
+}
+
+template <std::size_t PayloadSize>
+std::string sign_endpoint_token(const KeyRing& key_ring, const ByteArray<PayloadSize>& payload) {
+  return encode_token(payload,
+                      key_ring.compute_tag(KeyPurpose::kSipToken, {kEndpointDomain, payload}));
+}
+
+// Verifies the tag unless `key_ring` is null.
+template <std::size_t PayloadSize>
+std::optional<TokenContent> read_endpoint_token(const KeyRing* key_ring, std::string_view text) {
+  const auto token = decode_token<PayloadSize>(text);
+  if (!token || (key_ring != nullptr &&
+                 !key_ring->verify_tag(KeyPurpose::kSipToken, {kEndpointDomain, token->payload},
+                                       token->tag))) {
+    return std::nullopt;
+  }
+  ByteReader reader(token->payload);
+  TokenContent content{EndpointId{reader.read_array<EndpointId::kSize>()}};
+  if (reader.has_remaining()) content.cells = {CellId{reader.read_u8()}, CellId{reader.read_u8()}};
+  return content;
+}
+
+std::optional<TokenContent> read_any_endpoint_token(const KeyRing* key_ring,
+                                                    std::string_view text) {
+  return text.size() == Token<kCellPayloadSize>::kSize / 3 * 4
+             ? read_endpoint_token<kCellPayloadSize>(key_ring, text)
+             : read_endpoint_token<EndpointId::kSize>(key_ring, text);
 }
 
 ByteArray<kReturnPathSize> encode_return_path(const ReturnPath& path) {
@@ -80,7 +113,8 @@ ByteArray<kReturnPathSize> encode_return_path(const ReturnPath& path) {
   ByteWriter writer(bytes);
   writer.write_bytes(path.source.address.ip.bytes);
   writer.write_u16(path.source.address.port);
-  writer.write_u8(path.source.transport == Transport::kTcp ? 1 : 0);
+  writer.write_u8(static_cast<std::uint8_t>(path.cell) << 1 |
+                  (path.source.transport == Transport::kTcp ? 1 : 0));
   writer.write_u16(path.listening_port);
   writer.write_u8(path.worker_index | static_cast<std::uint8_t>(~kWorkerIndexMask));
   return bytes;
@@ -91,7 +125,9 @@ ReturnPath decode_return_path(const ByteArray<kReturnPathSize>& bytes) {
   ReturnPath path;
   path.source.address.ip.bytes = reader.read_array<sizeof(IpAddress::bytes)>();
   path.source.address.port = reader.read_u16();
-  path.source.transport = reader.read_u8() == 1 ? Transport::kTcp : Transport::kUdp;
+  const std::uint8_t cell_and_transport = reader.read_u8();
+  path.cell = static_cast<CellId>(cell_and_transport >> 1);
+  path.source.transport = (cell_and_transport & 1) != 0 ? Transport::kTcp : Transport::kUdp;
   path.listening_port = reader.read_u16();
   path.worker_index = reader.read_u8() & kWorkerIndexMask;
   return path;
@@ -104,8 +140,14 @@ AeadKey derive_private_token_key(const KeyRing& key_ring, KeyId key_id, ByteView
 
 Bytes encode_private_content(const TokenContent& content) {
   std::string text = content.contact_uri;
-  if (!content.call_id.empty()) {
+  if (!content.call_id.empty() || content.cells) {
     append_parts(text, {"\n", content.call_id, "\n", content.routes, "\n", content.vias});
+  }
+  if (content.cells) {
+    text += '\n';
+    for (const CellId cell : {content.cells->home, content.cells->origin}) {
+      text += static_cast<char>(kFirstCellCharacter + static_cast<char>(cell));
+    }
   }
   const std::size_t block_count = (text.size() + kTextBlockSize - 1) / kTextBlockSize;
   Bytes plaintext(EndpointId::kSize + block_count * kTextBlockSize);
@@ -121,6 +163,10 @@ TokenContent decode_private_content(ByteView plaintext) {
        {&content.contact_uri, &content.call_id, &content.routes, &content.vias}) {
     *field = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(field->size() + 1, text.size()));
+  }
+  if (text.size() == 2) {
+    content.cells = {static_cast<CellId>(text[0] - kFirstCellCharacter),
+                     static_cast<CellId>(text[1] - kFirstCellCharacter)};
   }
   return content;
 }
@@ -209,9 +255,15 @@ std::string encode_base64url(ByteView bytes) {
   return absl::WebSafeBase64Escape({to_string_view(bytes).data(), bytes.size()});
 }
 
-std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint) {
-  return encode_token(endpoint.bytes, key_ring.compute_tag(KeyPurpose::kSipToken,
-                                                           {kEndpointDomain, endpoint.bytes}));
+std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint,
+                                const TokenCells& cells) {
+  if (cells == TokenCells{}) return sign_endpoint_token(key_ring, endpoint.bytes);
+  ByteArray<kCellPayloadSize> payload{};
+  ByteWriter writer(payload);
+  writer.write_bytes(endpoint.bytes);
+  writer.write_u8(static_cast<std::uint8_t>(cells.home));
+  writer.write_u8(static_cast<std::uint8_t>(cells.origin));
+  return sign_endpoint_token(key_ring, payload);
 }
 
 std::string make_private_token(const KeyRing& key_ring, const TokenContent& content,
@@ -230,13 +282,8 @@ std::string make_private_token(const KeyRing& key_ring, const TokenContent& cont
 
 std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token) {
   if (token.empty()) return std::nullopt;
-  const auto decoded = decode_token<EndpointId::kSize>(token);
-  if (!decoded) return open_private_token(key_ring, token);
-  if (!key_ring.verify_tag(KeyPurpose::kSipToken, {kEndpointDomain, decoded->payload},
-                           decoded->tag)) {
-    return std::nullopt;
-  }
-  return TokenContent{EndpointId{decoded->payload}};
+  return token.size() >= kMinPrivateTokenSize / 3 * 4 ? open_private_token(key_ring, token)
+                                                      : read_any_endpoint_token(&key_ring, token);
 }
 
 bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
@@ -251,10 +298,8 @@ bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
                                       has_salt(compute_sha256({to_byte_view(dialog.call_id)})));
 }
 
-std::optional<EndpointId> decode_endpoint_token(std::string_view token) {
-  const auto decoded = decode_token<EndpointId::kSize>(token);
-  if (!decoded) return std::nullopt;
-  return EndpointId{decoded->payload};
+std::optional<TokenContent> decode_endpoint_token(std::string_view token) {
+  return read_any_endpoint_token(nullptr, token);
 }
 
 Digest derive_endpoint_secret(const KeyRing& key_ring, const EndpointId& endpoint) {

@@ -25,14 +25,20 @@ struct TokenContent {
   std::string call_id;
   std::string routes;
   std::string vias;
+  // With it, a private token is longer. All cells of a deployment must therefore agree on its
+  // presence, or the length would identify a caller's cell.
+  std::optional<TokenCells> cells;
 
+  [[nodiscard]] TokenCells get_cells() const { return cells.value_or(TokenCells{}); }
   [[nodiscard]] bool has_same_call(const TokenContent& other) const {
     return endpoint == other.endpoint && call_id == other.call_id;
   }
 };
 
-// An endpoint token selects the phone for a message from the core. It is the same in all calls.
-std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint);
+// An endpoint token selects the phone for a message from the core. It is the same in all calls
+// that have the same `cells`.
+std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint,
+                                const TokenCells& cells = {});
 // A private token does the same for an anonymous call. It is encrypted, and the tokens of two
 // dialogs cannot be linked without the key. `dialog` has the core's Call-ID.
 std::string make_private_token(const KeyRing& key_ring, const TokenContent& content,
@@ -45,7 +51,7 @@ std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_vi
 bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
                         const TokenContent& content, const DialogReference& dialog);
 // Does not authenticate `token`.
-std::optional<EndpointId> decode_endpoint_token(std::string_view token);
+std::optional<TokenContent> decode_endpoint_token(std::string_view token);
 
 // Returns a secret that is unique to `endpoint`. It changes only if the key with the lowest ID
 // does.

@@ -14,7 +14,8 @@ IdentityHash hash_endpoint(const EndpointId& endpoint) {
 }  // namespace
 
 void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoint,
-                                     const Message& message, Bytes content) {
+                                     const Message& message, Bytes content,
+                                     const std::optional<RecipientCells>& cells) {
   const std::string_view method = message.method;
   if (method == "CANCEL") {
     const auto invite = sends_.find(make_transaction_key(endpoint, message, Side::kPeer, "INVITE"));
@@ -35,6 +36,7 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
   const auto [send, is_new] = sends_.try_emplace(key);
   ++send->second.copy_count;
   if (!is_new) return;
+  send->second.cells = cells;
   // Only the first submission does, so that the 480 for a BYE precedes its sender's timeout.
   bool awaits_flow = false;
   // A receiver that has one of these already is not harmed by a second copy.
@@ -49,7 +51,7 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
       is_initial_invite(message) || (awaits_response && is_in_dialog(message));
   if (!output_.send_on_flow(
           {key, std::move(content), method == "INVITE" ? kInviteSendTimeout : timing::kSendTimeout,
-           send->second.fails_fast, awaits_flow, get_downlink_priority(message)})) {
+           send->second.fails_fast, awaits_flow, get_downlink_priority(message), cells})) {
     sends_.erase(send);
   }
 }
@@ -64,7 +66,8 @@ std::optional<UndeliveredMessage> TransactionSender::complete_send(
   // Unless a message fails fast, kNoTrunk means that it has waited for a trunk until its timeout.
   const bool has_expired = outcome == SendOutcome::kTimedOut ||
                            (outcome == SendOutcome::kNoTrunk && !pending.fails_fast);
-  if (has_expired && now < pending.resubmit_until && output_.send_on_flow({key, content})) {
+  if (has_expired && now < pending.resubmit_until &&
+      output_.send_on_flow({.key = key, .content = content, .cells = pending.cells})) {
     pending.fails_fast = false;
     return std::nullopt;
   }
@@ -74,7 +77,7 @@ std::optional<UndeliveredMessage> TransactionSender::complete_send(
   if (!send.waiting_cancel.empty()) {
     waiting_cancel_bytes_.release(hash_endpoint(key.endpoint), send.waiting_cancel.size());
     send_message(now, key.endpoint, parse_message(to_string_view(send.waiting_cancel)),
-                 send.waiting_cancel);
+                 send.waiting_cancel, send.cells);
   }
   if (outcome == SendOutcome::kAcknowledged) return std::nullopt;
   return UndeliveredMessage{std::move(content),

@@ -7,6 +7,7 @@
 #include "base/fair_pool.h"
 #include "messaging/message_types.h"
 #include "protocol/timing.h"
+#include "sip/token_cells.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
@@ -18,11 +19,12 @@ inline constexpr Duration kInviteSendTimeout = timing::kMaxTakeoverDelay + 1s;
 struct FlowMessage {
   TransactionKey key;  // For complete_send(). key.endpoint selects the flow.
   Bytes content;
-  // An agent ignores these four.
+  // An agent ignores these five.
   Duration timeout = timing::kSendTimeout;
   bool fails_fast = false;   // The core would rather try another gateway than wait for this one.
   bool awaits_flow = false;  // As in SendOptions.
   MessagePriority priority{};
+  std::optional<RecipientCells> cells;  // Absent in a gateway's answer to a phone.
 };
 
 class FlowOutput {
@@ -50,7 +52,7 @@ class TransactionSender {
 
   // `message` is the parsed `content`.
   void send_message(MonotonicTime now, const EndpointId& endpoint, const Message& message,
-                    Bytes content);
+                    Bytes content, const std::optional<RecipientCells>& cells = {});
   // `content` is that of the FlowMessage, and `outcome` is empty if the flow refused it. Returns
   // the message if it was not acknowledged and is not resubmitted.
   std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
@@ -62,6 +64,7 @@ class TransactionSender {
     MonotonicTime resubmit_until;
     bool fails_fast = false;  // Of the pending FlowMessage.
     bool has_timed_out = false;
+    std::optional<RecipientCells> cells;
     std::uint32_t copy_count = 0;
     Bytes waiting_cancel;  // Of an INVITE.
   };

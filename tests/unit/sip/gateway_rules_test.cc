@@ -269,6 +269,53 @@ TEST_F(GatewayRulesTest, KeepsEndpointTokenOfEarlierReleases) {
   EXPECT_EQ(make_endpoint_token(*key_ring_, alice_), "AQAAAAAAAAAAAAAAAAAAAP72F3cVPvsM2C3N");
 }
 
+TEST_F(GatewayRulesTest, RegistersTheSamePathForAGuestAsAtItsHome) {
+  const auto register_phone = [&](CellId serving_cell) {
+    return get_elements(rules_.route_uplink(alice_, "alice", make_request({.method = "REGISTER"}),
+                                            {.cells = {{CellId{5}, serving_cell}}}),
+                        kPath)
+        .at(0);
+  };
+  const std::string path = register_phone(CellId{5});
+  EXPECT_EQ(register_phone(CellId{6}), path);
+  RequestParts parts = make_downlink_parts();
+  parts.headers = "Route: " + path + "\r\n";
+  const DownlinkDecision decision = send_downlink(make_request(parts));
+  EXPECT_EQ(decision.endpoint, alice_);
+  EXPECT_EQ(decision.cells, RecipientCells{CellId{5}});
+}
+
+TEST_F(GatewayRulesTest, RejectsEndpointTokenWithAnotherCell) {
+  std::string token = make_endpoint_token(*key_ring_, alice_, {CellId{5}, CellId{5}});
+  ASSERT_TRUE(verify_token(*key_ring_, token));
+  token[22] = token[22] == 'A' ? 'B' : 'A';
+  EXPECT_NE(decode_endpoint_token(token)->get_cells().home, CellId{5});
+  EXPECT_FALSE(verify_token(*key_ring_, token));
+}
+
+TEST_F(GatewayRulesTest, NamesTheCellOfTheCoreNodeForResponsesAndRequestsOfACallee) {
+  GatewayRules ingress({.advertised_address = "edge.test"}, key_ring_, 0, CellId{63});
+  const DownlinkDecision invite =
+      ingress.route_downlink(core_, {FrameType::kMessage, make_request(make_downlink_parts())});
+  const UplinkDecision response = send_uplink(answer_request(invite));
+  EXPECT_EQ(response.core_cell, CellId{63});
+  EXPECT_EQ(response.return_path->source, core_);
+  const std::string route = "Route: " + get_elements(invite, kRecordRoute).at(0) + "\r\n";
+  EXPECT_EQ(send_uplink(make_request({.method = "BYE", .headers = route})).core_cell, CellId{63});
+}
+
+TEST_F(GatewayRulesTest, ConcealsTheCellsOfAnAnonymousCaller) {
+  const auto send_invite = [&](TokenCells cells) {
+    return rules_.route_uplink(alice_, "alice",
+                               make_request({.headers = "Privacy: id\r\nm: <sip:alice@h>\r\n"}),
+                               {.cells = cells});
+  };
+  const UplinkDecision invite = send_invite({CellId{63}, CellId{1}});
+  EXPECT_EQ(invite.message.size(), send_invite({}).message.size());
+  const DownlinkDecision response = send_downlink(answer_request(invite));
+  EXPECT_EQ(response.cells, (RecipientCells{CellId{63}, CellId{1}, true}));
+}
+
 TEST_F(GatewayRulesTest, RejectsReturnTokenWithoutListTag) {
   const std::string request = make_request(
       {.via = "SIP/2.0/UDP edge.test;branch=b;token=AAAAAAAAAAAAAP__wAACCZxAARPYA4jVPKew_rAIXG81," +
