@@ -40,6 +40,11 @@ struct EventLoop::State {
   // Returns false if the user's epoll watches or the kernel's memory are exhausted.
   bool control_epoll(int operation, int descriptor, std::uint32_t events, void* tag) const;
   void wake() const { eventfd_write(wakeup.get(), 1); }
+  [[nodiscard]] bool has_expired_timer(MonotonicTime time) const {
+    return !timers.empty() && timers.begin()->first <= time;
+  }
+  // Without `timeout_ms`, no descriptor is examined. Timers run if one has expired by `time`.
+  void run_iteration(std::optional<int> timeout_ms, MonotonicTime time = MonotonicTime::min());
   bool dispatch_descriptors(int timeout_ms);
   void run_posted_tasks();
   void run_expired_timers();
@@ -51,6 +56,8 @@ struct EventLoop::State {
   FileDescriptor timer_descriptor{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   bool is_iterating = false;
   std::atomic<bool> is_stop_requested = false;
+  // The loop's thread will see timers and posted tasks before it blocks.
+  std::atomic<bool> is_polled = false;
 
   Duration batch_interval{};
   MonotonicTime batch_time;  // When the latest iteration with a descriptor event began.
@@ -173,22 +180,41 @@ bool EventLoop::State::control_epoll(int operation, int descriptor, std::uint32_
   return false;
 }
 
-// Returns whether `timer_descriptor` expired. Timers run only then, so after a process pause, input
-// that arrived meanwhile is handled before the timeouts that wait for it.
+// Timers run only if one had expired before the descriptors were examined, so after a process
+// pause, input that arrived meanwhile is handled before the timeouts that wait for it.
+void EventLoop::State::run_iteration(std::optional<int> timeout_ms, MonotonicTime time) {
+  SIGEDGE_CHECK(!is_iterating);
+  is_iterating = true;
+  has_backlog = false;
+  const bool has_timer_event = timeout_ms && dispatch_descriptors(*timeout_ms);
+  if (has_posted_tasks) run_posted_tasks();
+  if (has_timer_event || has_expired_timer(time)) run_expired_timers();
+  run_deferred_tasks();
+  is_iterating = false;
+  while (const auto watcher = std::move(destroyed_watchers)) {
+    destroyed_watchers = std::move(watcher->next_destroyed);
+  }
+}
+
+// Returns whether `timer_descriptor` expired.
 bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
   std::array<epoll_event, 256> events;
   const int event_count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   SIGEDGE_CHECK(event_count >= 0 || errno == EINTR);
+  is_polled = true;
   // It differs from `batch_time`, whose change tells run() that there was a descriptor event.
   const MonotonicTime start_time = std::max(read_monotonic_time(), batch_time + 1us);
   has_backlog = event_count == std::ssize(events);
   bool has_timer_expired = false;
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
+    eventfd_t count = 0;
     if (tag == &timer_descriptor) {
+      eventfd_read(timer_descriptor.get(), &count);
+      armed_deadline = kNoDeadline;
       has_timer_expired = true;
     } else if (tag == &wakeup) {
-      run_posted_tasks();
+      eventfd_read(wakeup.get(), &count);
     } else {
       batch_time = start_time;
       static_cast<DescriptorWatcher::State*>(tag)->dispatch_events(events[index].events);
@@ -198,8 +224,6 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
 }
 
 void EventLoop::State::run_posted_tasks() {
-  eventfd_t wakeup_count = 0;
-  eventfd_read(wakeup.get(), &wakeup_count);
   std::vector<Task> tasks;
   {
     const std::lock_guard lock(posted_tasks_mutex);
@@ -210,11 +234,8 @@ void EventLoop::State::run_posted_tasks() {
 }
 
 void EventLoop::State::run_expired_timers() {
-  eventfd_t expiration_count = 0;
-  eventfd_read(timer_descriptor.get(), &expiration_count);
-  armed_deadline = kNoDeadline;
   const MonotonicTime now = last_expiry_time = read_monotonic_time();
-  while (!timers.empty() && timers.begin()->first <= now) {
+  while (has_expired_timer(now)) {
     const auto [deadline, timer] = *timers.begin();
     if (timer->interval > Duration::zero()) {
       Timer::State::arm(timer, now + timer->interval - (now - deadline) % timer->interval);
@@ -247,12 +268,12 @@ void EventLoop::State::arm_timer_descriptor() {
   SIGEDGE_CHECK(timerfd_settime(timer_descriptor.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
-void sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
+bool sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
                             Duration batch_interval) {
   const Duration gap = batch_time - previous_batch_time;
-  if (gap > 0us && gap < 2 * batch_interval) {
-    std::this_thread::sleep_for(batch_time + batch_interval - read_monotonic_time());
-  }
+  if (gap <= 0us || gap >= 2 * batch_interval) return false;
+  std::this_thread::sleep_for(batch_time + batch_interval - read_monotonic_time());
+  return true;
 }
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -260,32 +281,46 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
+  bool expects_work = false;
   while (!state_->is_stop_requested) {
     const MonotonicTime previous_batch_time = state_->batch_time;
-    run_once(Duration::max());
-    if (!state_->has_backlog) {
-      sleep_until_next_batch(previous_batch_time, state_->batch_time, state_->batch_interval);
+    if (expects_work) {
+      run_polled(read_monotonic_time(), /*is_readable=*/true);
+    } else {
+      set_polled(false);
+      state_->run_iteration(-1);
     }
+    expects_work =
+        state_->has_backlog ||
+        sleep_until_next_batch(previous_batch_time, state_->batch_time, state_->batch_interval) ||
+        state_->has_posted_tasks;
   }
+  set_polled(false);
   state_->is_stop_requested = false;
 }
 
 void EventLoop::run_once(Duration timeout) {
-  SIGEDGE_CHECK(!state_->is_iterating);
-  state_->is_iterating = true;
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(
       std::clamp<Duration>(timeout, 0ms, std::chrono::milliseconds(INT_MAX)));
-  if (state_->dispatch_descriptors(
-          timeout == Duration::max() ? -1 : static_cast<int>(timeout_ms.count()))) {
-    state_->run_expired_timers();
-  }
-  state_->run_deferred_tasks();
-  state_->is_iterating = false;
-  while (const auto watcher = std::move(state_->destroyed_watchers)) {
-    state_->destroyed_watchers = std::move(watcher->next_destroyed);
-  }
+  state_->run_iteration(timeout == Duration::max() ? -1 : static_cast<int>(timeout_ms.count()));
+  set_polled(false);
+}
+
+// Either this sees a task, or the post() of that task sees that the loop is no longer polled.
+void EventLoop::set_polled(bool is_polled) {
+  state_->is_polled = is_polled;
+  if (is_polled) return;
   state_->arm_timer_descriptor();
-  if (!state_->deferred_tasks.empty()) state_->wake();
+  if (has_due_work(MonotonicTime::min())) state_->wake();
+}
+
+bool EventLoop::has_due_work(MonotonicTime time) const {
+  return state_->has_posted_tasks || !state_->deferred_tasks.empty() ||
+         state_->has_expired_timer(time);
+}
+
+void EventLoop::run_polled(MonotonicTime time, bool is_readable) {
+  state_->run_iteration(is_readable ? std::optional(0) : std::nullopt, time);
 }
 
 bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeout) {
@@ -318,10 +353,8 @@ void EventLoop::post(Task task) {
   state_->posted_tasks.push_back(std::move(task));
   const bool is_first = !state_->has_posted_tasks.exchange(true);
   lock.unlock();
-  if (is_first) state_->wake();
+  if (is_first && !state_->is_polled) state_->wake();
 }
-
-bool EventLoop::has_posted_tasks() const { return state_->has_posted_tasks; }
 
 int EventLoop::get_descriptor() const { return state_->epoll.get(); }
 

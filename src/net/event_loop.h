@@ -16,8 +16,9 @@ namespace sigedge::net {
 
 using Task = std::function<void()>;
 
-// Implements EventLoop::set_batch_interval(), after a batch without a backlog.
-void sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
+// Implements EventLoop::set_batch_interval(), after a batch without a backlog. Returns whether
+// events are that frequent, so that the next batch is probably waiting.
+bool sleep_until_next_batch(MonotonicTime previous_batch_time, MonotonicTime batch_time,
                             Duration batch_interval);
 
 class EventLoop {
@@ -53,8 +54,15 @@ class EventLoop {
   // Runs `task` on the loop's thread, in posting order. Thread-safe. It cannot be cancelled, and
   // the caller bounds the number of outstanding tasks.
   void post(Task task);
-  // Thread-safe.
-  [[nodiscard]] bool has_posted_tasks() const;
+
+  // For a thread that polls several loops. While `is_polled`, timers and posted tasks cost no
+  // system call, and may leave get_descriptor() unreadable. Reset it before blocking.
+  void set_polled(bool is_polled);
+  // Returns whether a task is waiting, or a timer has expired by `time`.
+  [[nodiscard]] bool has_due_work(MonotonicTime time) const;
+  // Runs one iteration without waiting. `is_readable` is the state of get_descriptor() after
+  // `time`, so that input is handled before the timeouts that wait for it.
+  void run_polled(MonotonicTime time, bool is_readable);
 
   // For embedding in another event loop: readable whenever run_once() has work.
   [[nodiscard]] int get_descriptor() const;

@@ -1,7 +1,5 @@
 #include "net/loop_group.h"
 
-#include <poll.h>
-
 #include <algorithm>
 #include <numeric>
 #include <set>
@@ -12,11 +10,13 @@ namespace {
 
 constexpr Duration kPackInterval = 1s;
 // Of a thread that takes another loop. Sharing it saves about a third of that.
-constexpr double kMaxPackedUtilization = 0.5;
-// A thread has fallen behind if it is busier in one window, or leaves work in successive batches.
-constexpr double kMaxUtilization = 0.8;
-constexpr Duration kUtilizationWindow = 20ms;
-constexpr int kMaxBacklogCount = 2;
+constexpr double kMaxPackedUtilization = 0.6;
+// A thread has fallen behind if it is busier in one window, or if its batches are long or leave
+// work for longer than it takes to recover from a preemption.
+constexpr double kMaxUtilization = 0.85;
+constexpr Duration kUtilizationWindow = 100ms;
+constexpr Duration kMaxBatchTime = 2ms;
+constexpr Duration kMaxBacklogTime = 4ms;
 // For example from a socket's reader to a worker, and back to the writer.
 constexpr int kMaxHandOverCount = 3;
 
@@ -45,13 +45,13 @@ LoopGroup::LoopGroup(const std::vector<LoopThread*>& threads)
     members_[index].is_taken = true;  // By its own thread, until that has left the loop.
     threads[index]->suspend_loop([this, index] { run_thread(index); });
   }
-  spread_members(read_monotonic_time());
+  spread_members();
 }
 
 LoopGroup::~LoopGroup() {
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
-  spread_members(read_monotonic_time());
+  spread_members();
   condition_.wait(lock, [this] { return running_count_ == 0; });
 }
 
@@ -84,28 +84,30 @@ void LoopGroup::run_members(const std::vector<Member*>& members, std::uint64_t a
   descriptors.reserve(members.size());
   for (const Member* member : members)
     descriptors.push_back({member->loop->get_descriptor(), POLLIN});
+  const auto set_polled = [&](bool is_polled) {
+    for (const Member* member : members) member->loop->set_polled(is_polled);
+  };
   MonotonicTime window_start_time = read_monotonic_time();
   Duration window_busy_time{};
   MonotonicTime batch_time;
-  int backlog_count = 0;
+  MonotonicTime backlog_start_time = kNoDeadline;
+  bool expects_work = false;
   while (assignment_number_ == assignment_number) {
-    if (poll(descriptors.data(), descriptors.size(), -1) <= 0) continue;
+    const MonotonicTime polled_at = read_monotonic_time();
+    if (!expects_work) set_polled(false);
+    if (poll(descriptors.data(), descriptors.size(), expects_work ? 0 : -1) < 0) continue;
+    if (!expects_work) set_polled(true);
     const MonotonicTime start_time = read_monotonic_time();
     MonotonicTime now = start_time;
-    bool has_backlog = false;
-    for (int round = 0; round <= kMaxHandOverCount; ++round) {
-      for (std::size_t index = 0; index < members.size(); ++index) {
-        if (round == 0 ? descriptors[index].revents != 0 : members[index]->loop->has_posted_tasks())
-          has_backlog |= run_member(*members[index], now);
-      }
-    }
+    const bool has_backlog = run_batch(members, descriptors, polled_at, now);
 
-    backlog_count = has_backlog ? backlog_count + 1 : 0;
+    const bool is_late = has_backlog || now - start_time > kMaxBatchTime;
+    backlog_start_time = is_late ? std::min(backlog_start_time, now) : kNoDeadline;
     window_busy_time += now - start_time;
-    if (members.size() > 1 && (backlog_count >= kMaxBacklogCount ||
+    if (members.size() > 1 && (now - kMaxBacklogTime > backlog_start_time ||
                                window_busy_time > kMaxUtilization * kUtilizationWindow)) {
-      const std::scoped_lock lock(mutex_);
-      return spread_members(now);
+      split_members(members, assignment_number);
+      break;
     }
     if (now - window_start_time >= kUtilizationWindow) {
       window_start_time = now;
@@ -119,15 +121,27 @@ void LoopGroup::run_members(const std::vector<Member*>& members, std::uint64_t a
       batch_interval = std::max(batch_interval, member->loop->get_batch_interval());
       if (member->loop->get_batch_time() >= start_time) batch_time = start_time;
     }
-    if (!has_backlog) sleep_until_next_batch(previous_batch_time, batch_time, batch_interval);
+    expects_work =
+        has_backlog || sleep_until_next_batch(previous_batch_time, batch_time, batch_interval);
   }
+  set_polled(false);
 }
 
-bool LoopGroup::run_member(Member& member, MonotonicTime& now) {
-  member.loop->run_once();
-  const MonotonicTime start_time = std::exchange(now, read_monotonic_time());
-  member.busy_time_us.fetch_add((now - start_time) / 1us, std::memory_order_relaxed);
-  return member.loop->has_backlog();
+bool LoopGroup::run_batch(const std::vector<Member*>& members, std::span<const pollfd> descriptors,
+                          MonotonicTime polled_at, MonotonicTime& now) {
+  bool has_backlog = false;
+  for (int round = 0; round <= kMaxHandOverCount; ++round) {
+    for (std::size_t index = members.size(); index-- > 0;) {
+      Member& member = *members[index];
+      const bool is_readable = round == 0 && descriptors[index].revents != 0;
+      if (!is_readable && !member.loop->has_due_work(polled_at)) continue;
+      member.loop->run_polled(polled_at, is_readable);
+      const MonotonicTime start_time = std::exchange(now, read_monotonic_time());
+      member.busy_time_us.fetch_add((now - start_time) / 1us, std::memory_order_relaxed);
+      has_backlog |= member.loop->has_backlog();
+    }
+  }
+  return has_backlog;
 }
 
 void LoopGroup::pack_members(MonotonicTime now) {
@@ -145,15 +159,27 @@ void LoopGroup::pack_members(MonotonicTime now) {
   }
 }
 
-void LoopGroup::spread_members(MonotonicTime now) {
-  packed_at_ = now;
-  for (Member& member : members_) member.busy_time_us = 0;
+void LoopGroup::split_members(const std::vector<Member*>& members,
+                              std::uint64_t assignment_number) {
+  const std::scoped_lock lock(mutex_);
+  if (assignment_number_ != assignment_number) return;
+  const std::span second_half = std::span(members).subspan(members.size() / 2);
+  const std::size_t first_index = second_half.front() - members_.data();
+  std::vector<std::size_t> thread_indexes = thread_indexes_;
+  std::ranges::fill(std::span(thread_indexes).subspan(first_index, second_half.size()),
+                    first_index);
+  assign_threads(std::move(thread_indexes));
+}
+
+void LoopGroup::spread_members() {
   std::vector<std::size_t> thread_indexes(members_.size());
   std::iota(thread_indexes.begin(), thread_indexes.end(), 0);
   assign_threads(std::move(thread_indexes));
 }
 
 void LoopGroup::assign_threads(std::vector<std::size_t> thread_indexes) {
+  packed_at_ = read_monotonic_time();
+  for (Member& member : members_) member.busy_time_us = 0;
   thread_indexes_ = std::move(thread_indexes);
   ++assignment_number_;
   for (const Member& member : members_) member.loop->post([] {});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -16,11 +18,12 @@ std::vector<std::size_t> pack_loops(std::span<const double> utilizations);
 
 // Runs the loops of several threads on as few of them as their load needs, because a wake-up costs
 // more than the work that it is for (journal/1202-sharing-threads.md). As soon as one thread falls
-// behind, each loop returns to its own. A loop's callbacks never overlap, but they must not block
-// or depend on the thread that runs them.
+// behind, it gives half of its loops to another. A loop's callbacks never overlap, but they must
+// not block or depend on the thread that runs them.
 class LoopGroup {
  public:
-  // Destroy the group before stopping any of `threads`.
+  // List a loop that hands input to others after them. Destroy the group before stopping any of
+  // `threads`.
   explicit LoopGroup(const std::vector<LoopThread*>& threads);
   LoopGroup(const LoopGroup&) = delete;
   LoopGroup& operator=(const LoopGroup&) = delete;
@@ -36,11 +39,14 @@ class LoopGroup {
   void run_thread(std::size_t thread_index);
   // Returns once `assignment_number_` differs from `assignment_number`.
   void run_members(const std::vector<Member*>& members, std::uint64_t assignment_number);
-  // Returns whether the loop has left work.
-  static bool run_member(Member& member, MonotonicTime& now);
+  // Runs each member that has work, and sets `now` to the end. Returns whether one has left work.
+  static bool run_batch(const std::vector<Member*>& members, std::span<const pollfd> descriptors,
+                        MonotonicTime polled_at, MonotonicTime& now);
   void pack_members(MonotonicTime now);
+  // Gives the second half of `members` to another thread, unless the assignment has changed.
+  void split_members(const std::vector<Member*>& members, std::uint64_t assignment_number);
   // These two require `mutex_`.
-  void spread_members(MonotonicTime now);
+  void spread_members();
   void assign_threads(std::vector<std::size_t> thread_indexes);
 
   std::vector<Member> members_;

@@ -132,6 +132,27 @@ TEST(EventLoopTest, BatchIntervalDoesNotDelayBacklog) {
   EXPECT_LT(read_monotonic_time() - start_time, kIoTimeout);
 }
 
+TEST(EventLoopTest, PolledLoopSignalsItsDescriptorOnlyBeforeItsThreadBlocks) {
+  EventLoop loop;
+  loop.set_polled(true);
+  std::string order;
+  Timer timer(loop, [&] { order += "timer "; });
+  const MonotonicTime deadline = read_monotonic_time();
+  loop.post([&] { timer.start_at(deadline); });
+  EXPECT_FALSE(wait_until_readable(loop.get_descriptor(), 0ms));
+  ASSERT_TRUE(loop.has_due_work(deadline - 1us));
+  loop.run_polled(deadline - 1us, /*is_readable=*/false);
+  EXPECT_FALSE(wait_until_readable(loop.get_descriptor(), 0ms));
+  EXPECT_FALSE(loop.has_due_work(deadline - 1us));
+  EXPECT_TRUE(loop.has_due_work(deadline));
+
+  loop.post([&] { order += "task "; });
+  loop.set_polled(false);
+  ASSERT_TRUE(wait_until_readable(loop.get_descriptor(), 0ms));
+  ASSERT_TRUE(loop.run_until([&] { return !timer.is_armed(); }, kIoTimeout));
+  EXPECT_EQ(order, "task timer ");
+}
+
 TEST(EventLoopTest, DeliversSignal) {
   EventLoop loop;
   bool is_delivered = false;

@@ -11,9 +11,9 @@ namespace {
 
 using testing::ElementsAre;
 
-TEST(PackLoopsTest, GivesEachThreadAtMostHalfItsTimeUnlessOneLoopNeedsMore) {
+TEST(PackLoopsTest, GivesEachThreadAtMostThreeFifthsOfItsTimeUnlessOneLoopNeedsMore) {
   EXPECT_THAT(pack_loops(std::vector{0.1, 0.1, 0.1, 0.1}), ElementsAre(0, 0, 0, 0));
-  EXPECT_THAT(pack_loops(std::vector{0.2, 0.2, 0.2, 0.2, 0.2}), ElementsAre(0, 0, 2, 2, 4));
+  EXPECT_THAT(pack_loops(std::vector{0.25, 0.25, 0.25, 0.25, 0.25}), ElementsAre(0, 0, 2, 2, 4));
   EXPECT_THAT(pack_loops(std::vector{0.9, 0.0, 0.1, 0.9}), ElementsAre(0, 1, 1, 3));
 }
 
