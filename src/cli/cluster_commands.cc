@@ -1,6 +1,7 @@
 #include "cli/cluster_commands.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
@@ -11,6 +12,7 @@
 
 #include "cli/node_commands.h"
 #include "cli/table.h"
+#include "cluster/cell_files.h"
 #include "cluster/config_files.h"
 #include "cluster/core_files.h"
 #include "cluster/etcd_members.h"
@@ -134,7 +136,7 @@ Result<> check_plan_configs(const Plan& plan) {
   for (const Node& node : plan.nodes) {
     // Other nodes differ from the first of their role only in generated values.
     const bool has_own_settings =
-        node.index == 0 ||
+        plan.get_index_in_cell(node) == 0 ||
         std::ranges::any_of(plan.options.overrides, [&](const std::string& text) {
           return text.starts_with(node.name + ".");
         });
@@ -146,14 +148,45 @@ Result<> check_plan_configs(const Plan& plan) {
   return result;
 }
 
-Result<cluster::PlanOptions> resolve_plan_options(const PlanArguments& arguments) {
-  cluster::PlanOptions options = arguments.options;
-  options.core_addresses = absl::StrSplit(arguments.core_address, ',');
-  for (std::string& address : options.core_addresses) {
+Result<std::vector<std::string>> parse_core_addresses(const std::string& text) {
+  std::vector<std::string> addresses = absl::StrSplit(text, ',');
+  for (std::string& address : addresses) {
     absl::StripAsciiWhitespace(&address);
     const auto resolved = net::resolve_addresses(address);
     if (!resolved) return make_error("--core: {}", resolved.error().message);
   }
+  return addresses;
+}
+
+Result<> add_cell_options(const PlanArguments& arguments, cluster::PlanOptions& options) {
+  if (arguments.regions.empty()) return {};
+  std::size_t count = 0;
+  if (!absl::SimpleAtoi(arguments.regions, &count)) {
+    const std::vector<std::string> names = absl::StrSplit(arguments.regions, ',');
+    options.cells = cluster::make_cell_ring(names, arguments.cells_per_region);
+  } else if (count >= 1 && count <= kMaxRegionCount) {
+    options.cells = cluster::make_cell_ring(count, arguments.cells_per_region);
+  } else {
+    return make_error("--regions is {}, expected 1 to {}", count, kMaxRegionCount);
+  }
+  for (const std::string& text : arguments.cell_cores) {
+    const std::pair<std::string, std::string> fields =
+        absl::StrSplit(text, absl::MaxSplits('=', 1));
+    const Result<CellId> cell_id = Plan{.options = options}.find_cell(fields.first);
+    if (!cell_id) return make_error("--cell-core: {}", cell_id.error().message);
+    const Result<std::vector<std::string>> addresses = parse_core_addresses(fields.second);
+    if (!addresses) return addresses.error();
+    options.cells[static_cast<std::size_t>(*cell_id)].core_addresses = *addresses;
+  }
+  return {};
+}
+
+Result<cluster::PlanOptions> resolve_plan_options(const PlanArguments& arguments) {
+  cluster::PlanOptions options = arguments.options;
+  const Result<std::vector<std::string>> addresses = parse_core_addresses(arguments.core_address);
+  if (!addresses) return addresses.error();
+  options.core_addresses = *addresses;
+  if (Result<> added = add_cell_options(arguments, options); !added) return added.error();
   const Result<std::vector<cluster::Host>> hosts = resolve_hosts(arguments);
   if (!hosts) return hosts.error();
   options.hosts = *hosts;
@@ -171,12 +204,14 @@ Result<Plan> create_checked_plan(const fs::path& directory, const cluster::PlanO
   return plan;
 }
 
-void print_nodes(const std::vector<const Node*>& nodes) {
+void print_nodes(const Plan& plan, const std::vector<const Node*>& nodes) {
   Table table = {{"NAME", "HOST", "ZONE", "ADDRESS", "ADMIN"}};
+  if (plan.has_cells()) table.back().emplace_back("CELL");
   for (const Node* node : nodes) {
     table.push_back({node->name + (node->is_spare ? " (spare)" : ""), node->host_name,
                      node->get_zone_name(), node->format_address(node->address),
                      node->format_address(node->admin_address)});
+    if (plan.has_cells()) table.back().push_back(plan.get_cell(node->cell_id).name);
   }
   print_table(table);
 }
@@ -209,7 +244,7 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
   Result<> start_result = supervisor.start_cluster();
   if (is_stopping) return {};
   const auto report_readiness = [&] {
-    print_nodes(*plan.find_host_nodes(options.host_name));
+    print_nodes(plan, *plan.find_host_nodes(options.host_name));
     fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
   };
   if (start_result) {
@@ -258,6 +293,19 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
   return {};
 }
 
+Result<CellId> select_member_cell(const Plan& plan, const MembershipArguments& arguments) {
+  const Result<const Node*> node = plan.find_node(arguments.target);
+  if (arguments.cell_name.empty() && !node && plan.list_cell_ids().size() > 1)
+    return Error{"--cell is missing, expected the cell of the new node"};
+  if (!plan.has_cells() && arguments.cell_name.empty()) return CellId{};
+  const CellId default_id = node ? (*node)->cell_id : plan.list_cell_ids().front();
+  Result<CellId> cell_id = plan.find_cell(
+      arguments.cell_name.empty() ? plan.get_cell(default_id).name : arguments.cell_name);
+  if (!cell_id || !node || *cell_id == default_id) return cell_id;
+  return make_error("cell is {}, expected {} for {}", arguments.cell_name,
+                    plan.get_cell(default_id).name, arguments.target);
+}
+
 cluster::OperationOptions make_operation_options(const MembershipArguments& arguments) {
   return {.timeout = arguments.timeout,
           .report_progress = [](const std::string& line) { fmt::print("{}\n", line); },
@@ -272,11 +320,14 @@ Result<> plan_cluster(const std::string& directory, const PlanArguments& argumen
   if (!plan_options) return plan_options.error();
   const Result<Plan> plan = create_checked_plan(directory, *plan_options);
   if (!plan) return plan.error();
-  print_nodes(*plan->find_host_nodes({}));
+  print_nodes(*plan, *plan->find_host_nodes({}));
   fmt::print(stderr, "\nThe Kamailio configuration of each core node is in {}\n",
              (plan->directory / cluster::kCoreDirectoryName).string());
-  for (const std::string& sentence : cluster::find_single_points_of_failure(*plan)) {
-    fmt::print(stderr, "Single point of failure: {}\n", sentence);
+  for (const Plan& cell_plan : plan->list_cell_plans()) {
+    const std::string suffix =
+        plan->has_cells() ? " in " + plan->get_cell(cell_plan.get_cell_id()).name : "";
+    for (const std::string& sentence : cluster::find_single_points_of_failure(cell_plan))
+      fmt::print(stderr, "Single point of failure{}: {}\n", suffix, sentence);
   }
   return {};
 }
@@ -346,6 +397,8 @@ Result<> upgrade_cluster(Plan& plan) {
 }
 
 Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
+  const Result<CellId> cell_id = select_member_cell(plan, arguments);
+  if (!cell_id) return cell_id.error();
   std::optional<cluster::Host> host;
   if (!arguments.host.empty()) {
     const Result<cluster::Host> resolved =
@@ -353,9 +406,10 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
     if (!resolved) return resolved.error();
     host = *resolved;
     host->zone_index = arguments.zone_index;
+    host->cell_id = *cell_id;
   }
   const Result<cluster::ActivatedNode> activated = cluster::activate_node(
-      plan, arguments.target, host,
+      plan, arguments.target, *cell_id, host,
       [](const std::string& key) {
         fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n",
                    key);
@@ -363,12 +417,14 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
       [&](const Node& node) { return cluster::check_node_name_unused(plan, node); });
   if (!activated) return activated.error();
   const Node& node = activated->node;
-  print_nodes({&node});
+  print_nodes(plan, {&node});
   const cluster::OperationOptions options = make_operation_options(arguments);
   // In a host's export, which has no administrator's key, the command only starts the node.
   if (node.role == cluster::Role::kControl && node.is_joining &&
       fs::exists(plan.get_credential_path("admin.key"))) {
-    if (Result<> added = cluster::announce_etcd_members(plan, options); !added) return added;
+    if (Result<> added = cluster::announce_etcd_members(plan.select_cell(node.cell_id), options);
+        !added)
+      return added;
   }
   notify_supervisor(plan.directory);
   if (!arguments.wait_until_ready) return {};
@@ -387,7 +443,8 @@ Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
   const Result<> drained = cluster::drain_node(plan, **node, make_operation_options(arguments));
   if (!drained) return drained;
   const std::size_t activation_count = (*node)->make_next_activation_count();
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  Result<cluster::AdminConnection> admin =
+      cluster::open_admin_connection(plan.select_cell((*node)->cell_id));
   const Result<> written =
       admin ? admin->control.write_deactivation(arguments.target, activation_count) : admin.error();
   if (!written) {

@@ -11,12 +11,16 @@ struct PlanArguments {
   std::string core_address;
   std::vector<std::string> hosts;
   std::string hosts_path;
+  std::string regions;  // A count or a list of names. Empty means a cluster without cells.
+  std::size_t cells_per_region = 1;
+  std::vector<std::string> cell_cores;  // Each is CELL=HOST:PORT,...
 };
 
 struct MembershipArguments {
   std::string target;                     // ROLE:INDEX. `add` also accepts ROLE.
   std::optional<std::size_t> zone_index;  // Of `host`.
   std::string host;
+  std::string cell_name;  // Of a new node.
   bool wait_until_ready = true;
   bool is_lost = false;
   bool is_stopped = false;

@@ -228,6 +228,16 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
           "Transport to the core (default tcp)")
       ->transform(CLI::IsMember({"udp", "tcp", "tls"}, CLI::ignore_case))
       ->option_text("tcp|udp|tls");
+  CLI::Option* regions =
+      add_text_option(command, "--regions", "COUNT|NAME,...", plan_.regions,
+                      "Plan cells in these regions; the other counts are then for each cell");
+  add_count_option(command, "--cells-per-region", plan_.cells_per_region, 1, kMaxCellCount,
+                   "Cells in each region");
+  command.get_option("--cells-per-region")->needs(regions);
+  command.add_option("--cell-core", plan_.cell_cores, "A cell's own core nodes; repeatable")
+      ->allow_extra_args(false)
+      ->option_text("CELL=HOST:PORT,...")
+      ->needs(regions);
   add_count_option(command, "--proxies", options.proxies.count, 1, kMaxNodeCount, "Proxies");
   add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
                    "Stores");
@@ -327,7 +337,7 @@ void CommandLine::add_cluster_commands() {
                   "First port of each host (default 7400); 0 selects free local ports")
       ->option_text("PORT");
   CLI::App& hosts =
-      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][@PUBLIC_IP][/ROLE+ROLE...]")
+      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][@PUBLIC_IP][/ROLE+ROLE...+cell:ID]")
            ->require_option(1);
   hosts.add_option("--hosts", plan_.hosts, "Hosts; host i is in zone i % zones")
       ->delimiter(',')
@@ -385,6 +395,7 @@ void CommandLine::add_operation_commands() {
       ->required();
   add_text_option(add, "--host", "NAME[=ADDRESS][@PUBLIC_IP]", membership_.host,
                   "The host of a new node");
+  add_text_option(add, "--cell", "NAME", membership_.cell_name, "The cell of a new node");
   add.add_option("--zone", membership_.zone_index, "The zone of the host and the new node")
       ->option_text("INDEX")
       ->check(CLI::NonNegativeNumber)

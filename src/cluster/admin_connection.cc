@@ -8,6 +8,7 @@ namespace sigedge::cluster {
 
 Result<AdminConnection> open_admin_connection(const Plan& plan,
                                               const std::string& credential_name) {
+  if (plan.list_cell_ids().size() > 1) return Error{"the plan has several cells, expected one"};
   const std::string key_path = plan.get_credential_path(credential_name + ".key");
   if (const Result<> mode = service::check_secret_file_mode(key_path); !mode) return mode.error();
   const auto context =
@@ -35,8 +36,8 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
   }
   const service::ControlConfig config{.endpoints = plan.get_addresses(Role::kControl),
                                       .admin_public_key = plan.admin_public_key};
-  return AdminConnection{
-      *context, control::ControlAdmin(config, *context, std::move(files), std::move(nodes))};
+  return AdminConnection{*context, control::ControlAdmin(config, *context, std::move(files),
+                                                         std::move(nodes), plan.get_cell_id())};
 }
 
 Result<ClusterTime> read_cluster_time(AdminConnection& admin, Duration timeout) {

@@ -12,7 +12,8 @@ struct AdminConnection {
   control::ControlAdmin control;
 };
 
-// `credential_name` selects a certificate in the plan's credentials/.
+// `plan` must have the nodes of only one cell. `credential_name` selects a certificate in the
+// plan's credentials/.
 Result<AdminConnection> open_admin_connection(const Plan& plan,
                                               const std::string& credential_name = "admin");
 

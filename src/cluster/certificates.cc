@@ -16,6 +16,7 @@
 #include "crypto/openssl_pointer.h"
 #include "crypto/system_random.h"
 #include "net/file.h"
+#include "net/tls_credentials.h"
 #include "service/secret_file.h"
 
 namespace sigedge::cluster {
@@ -200,10 +201,10 @@ std::vector<std::string> list_node_serials(std::string_view node_name) {
 }
 
 CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
-                                     std::vector<std::string> hosts) {
+                                     std::vector<std::string> hosts, CellId cell_id) {
   // etcd can restrict its peers only by common name, which therefore names the role.
   return {.common_name = fmt::format("sigedge-{}", to_string(role)),
-          .uri = net::make_node_uri(role, node_name),
+          .uri = net::make_node_uri(role, node_name, static_cast<std::uint8_t>(cell_id)),
           .hosts = std::move(hosts),
           .is_server = role != net::NodeRole::kAdmin,
           .serials = list_node_serials(node_name)};
@@ -341,6 +342,31 @@ Result<std::string> Authority::sign_revocation_list(const std::vector<std::strin
                          X509_CRL_sign(list.get(), state_->key.get(), EVP_sha256()) > 0;
   if (!is_signed) return make_openssl_error("sign the certificate revocation list");
   return encode_object(i2d_X509_CRL_bio, list.get());
+}
+
+Result<std::string> constrain_authorities(std::string_view pem, CellId cell_id) {
+  using enum net::NodeRole;
+  std::string constraints = "permitted;URI:" + net::make_node_uri_host(kAdmin, 0);
+  for (const net::NodeRole role : {kProxy, kStore, kGateway, kControl, kListener})
+    constraints +=
+        ",permitted;URI:" + net::make_node_uri_host(role, static_cast<std::uint8_t>(cell_id));
+  const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_nconf_nid(nullptr, nullptr, NID_name_constraints, constraints.c_str()));
+  const auto authorities = net::parse_certificates(pem, "the node authority");
+  if (!authorities) return authorities.error();
+  const KeyPointer key = generate_key();
+  std::string output;
+  for (const net::CertificatePointer& authority : *authorities) {
+    X509* const certificate = authority.get();
+    X509_EXTENSION_free(
+        X509_delete_ext(certificate, X509_get_ext_by_NID(certificate, NID_name_constraints, -1)));
+    if (!extension || !X509_set_version(certificate, X509_VERSION_3) ||
+        !X509_add_ext(certificate, extension.get(), -1) ||
+        X509_sign(certificate, key.get(), EVP_sha256()) <= 0)
+      return make_openssl_error("constrain the node authority");
+    output += encode_object(PEM_write_bio_X509, certificate);
+  }
+  return output;
 }
 
 Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& path) {

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "net/certificate.h"
 #include "net/file.h"
+#include "protocol/cell_map.h"
 
 namespace sigedge::cluster {
 
@@ -38,7 +39,7 @@ std::vector<std::string> list_node_serials(std::string_view node_name);
 // The profile has the URI sigedge://ROLE/NAME. A proxy needs the service name among its `hosts`,
 // and an etcd member its addresses.
 CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
-                                     std::vector<std::string> hosts);
+                                     std::vector<std::string> hosts, CellId cell_id = {});
 // An `identity` that is a sip:, sips: or tel: URI becomes a URI name, any other the common name.
 CertificateProfile make_phone_profile(std::string_view identity);
 
@@ -73,6 +74,11 @@ class Authority {
 
   std::shared_ptr<const State> state_;
 };
+
+// Returns copies of the authorities in `pem` with a name constraint, which admits only the nodes of
+// `cell_id` and the administrator. They serve only as trust anchors, whose signatures are not
+// verified.
+Result<std::string> constrain_authorities(std::string_view pem, CellId cell_id);
 
 // Describes the first certificate of a PEM file.
 Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& path);

@@ -23,6 +23,7 @@ constexpr std::array kNodeSpecificKeys = {"name",
                                           "state_directory",
                                           "tls.certificate",
                                           "tls.key",
+                                          "cell_link.listen_address",
                                           "sip.listen_address",
                                           "websocket.listen_address",
                                           "trunk.listen_address",
@@ -121,7 +122,9 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
   std::vector<Settings> peer_settings;
   std::set<std::string> keys;
   for (const Node& peer : plan.nodes) {
-    if (peer.role != node.role || peer.is_spare || peer.name == node.name) continue;
+    if (peer.role != node.role || peer.cell_id != node.cell_id || peer.is_spare ||
+        peer.name == node.name)
+      continue;
     Result<EditedConfig> peer_config = read_edited_config(plan, peer);
     if (!peer_config) return peer_config.error();
     keys.merge(peer_config->edited_keys);
@@ -165,7 +168,8 @@ Result<> check_public_address(const Plan& plan, const Node& proxy) {
   for (const Node& node : plan.nodes) {
     const bool is_peer = node.name != proxy.name;
     const std::string path = plan.get_config_path(node);
-    if (node.role != Role::kProxy || (is_peer && node.is_spare) || !std::filesystem::exists(path))
+    if (node.role != Role::kProxy || node.cell_id != proxy.cell_id || (is_peer && node.is_spare) ||
+        !std::filesystem::exists(path))
       continue;
     const Result<Settings> settings = parse_settings(net::read_text_file(path), path);
     if (!settings) return settings.error();

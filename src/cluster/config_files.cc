@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/quote.h"
+#include "cluster/cell_files.h"
 #include "cluster/certificates.h"
 #include "cluster/core_files.h"
 #include "net/file.h"
@@ -91,15 +92,6 @@ void add_worker_settings(const Plan& plan, const Node& node, const RoleOptions& 
     settings["cpu_share"] = fmt::format("{:.4g}", 1 / static_cast<double>(1 + neighbor_count));
 }
 
-// Returns nothing for a proxy that is behind no NAT.
-std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy) {
-  std::vector<SocketAddress> addresses;
-  const auto host = std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name);
-  if (host == plan.options.hosts.end()) return addresses;
-  for (const IpAddress& ip : host->public_ips) addresses.push_back({ip, proxy.address.port});
-  return addresses;
-}
-
 void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) {
   const PlanOptions& options = plan.options;
   settings["listen_address"] = format_value(node.format_address(node.address));
@@ -131,7 +123,7 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
   settings["trunk.listen_address"] = format_value(node.format_address(node.peer_address));
   settings["sip.listen_address"] = format_value(node.format_address(node.address));
   settings["sip.advertised_address"] = format_value(plan.get_gateway_name());
-  const std::vector<std::string>& cores = plan.options.core_addresses;
+  const std::vector<std::string>& cores = plan.get_core_addresses(node.cell_id);
   settings["core.address"] = cores.size() == 1 ? format_value(cores.front()) : format_value(cores);
   settings["core.transport"] = format_value(get_core_transport_name(plan));
   if (!plan.options.core_uses_tls) return;
@@ -158,6 +150,14 @@ Result<> write_toml_file(const std::filesystem::path& path, const Settings& sett
 }
 
 }  // namespace
+
+std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy) {
+  std::vector<SocketAddress> addresses;
+  const auto host = std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name);
+  if (host == plan.options.hosts.end()) return addresses;
+  for (const IpAddress& ip : host->public_ips) addresses.push_back({ip, proxy.address.port});
+  return addresses;
+}
 
 std::string make_peer_url(const Node& member) {
   return "https://" + member.format_address(member.peer_address);
@@ -194,7 +194,11 @@ Settings make_cluster_settings(const Plan& plan, const Node& node) {
   Settings settings = {{"admin_public_key", format_value(encode_hex(*plan.admin_public_key))},
                        {"state_directory", format_path(plan, plan.get_config_path(node),
                                                        plan.get_state_directory(node))}};
-  if (node.role == Role::kStore) settings["cluster_id"] = format_value(plan.cluster_id);
+  if (node.role != Role::kStore) return settings;
+  settings["cluster_id"] =
+      format_value(node.cell_id == CellId{}
+                       ? plan.cluster_id
+                       : fmt::format("{}-{}", plan.cluster_id, static_cast<int>(node.cell_id)));
   return settings;
 }
 
@@ -206,13 +210,17 @@ Settings make_node_settings(const Plan& plan, const Node& node) {
   settings["admin_address"] = format_value(node.format_address(node.admin_address));
   std::vector<std::string> endpoints;
   for (const Node& member : plan.nodes) {
-    if (member.role == Role::kControl && !member.is_spare)
+    if (member.role == Role::kControl && member.cell_id == node.cell_id && !member.is_spare)
       endpoints.push_back(member.format_address(member.address));
   }
   settings["control.endpoints"] = format_value(endpoints);
   settings.merge(make_cluster_settings(plan, node));
   if (node.role != Role::kStore) {
-    settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role));
+    settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role, node.cell_id));
+  }
+  if (plan.has_cells()) {
+    settings["cell.name"] = format_value(plan.get_cell(node.cell_id).name);
+    settings["cell.map_file"] = format_path(plan, path, plan.directory / kCellMapFileName);
   }
   if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);
@@ -235,12 +243,18 @@ std::string format_public_address(const Plan& plan, const Node& proxy) {
 }
 
 Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path) {
-  std::vector<std::string> proxies;
+  // Every region's first proxy precedes any region's second.
+  std::map<std::string, std::size_t> counts_by_region;
+  std::multimap<std::size_t, std::string> addresses_by_rank;
   for (const Node& node : plan.nodes) {
-    if (node.role == Role::kProxy && !node.is_spare)
-      proxies.push_back(format_public_address(plan, node));
+    if (node.role != Role::kProxy || node.is_spare) continue;
+    const std::string region = plan.has_cells() ? plan.get_cell(node.cell_id).region : "";
+    addresses_by_rank.emplace(counts_by_region[region]++, format_public_address(plan, node));
   }
-  proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
+  std::vector<std::string> proxies;
+  for (const auto& [rank, address] : addresses_by_rank) {
+    if (proxies.size() < kMaxAgentProxyCount) proxies.push_back(address);
+  }
   Settings settings = make_tls_settings(plan, path, "phone");
   settings["proxies"] = format_value(proxies);
   settings["service_name"] = format_value(plan.options.service_name);
@@ -256,7 +270,7 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
                                              const std::string& credential_path) {
   std::vector<std::string> members;
   for (const Node& member : plan.nodes) {
-    if (member.role == Role::kControl && !member.is_spare) {
+    if (member.role == Role::kControl && member.cell_id == node.cell_id && !member.is_spare) {
       members.push_back(member.get_file_stem() + "=" + make_peer_url(member));
     }
   }
@@ -279,7 +293,7 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
     if (!credential_path.empty()) {
       flags[prefix + "cert-file"] = flags[prefix + "key-file"] = credential_path;
     }
-    flags[prefix + "trusted-ca-file"] = plan.get_credential_path("node-ca.crt");
+    flags[prefix + "trusted-ca-file"] = get_etcd_authority_path(plan, node.cell_id);
     flags[prefix + "client-cert-auth"] = "true";
   }
   if (const auto path = plan.get_credential_path(kNodeRevocationListFileName);

@@ -20,6 +20,8 @@ std::string format_toml(const Settings& settings);
 Settings make_cluster_settings(const Plan& plan, const Node& node);
 Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
+// Returns nothing for a proxy that is behind no NAT.
+std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy);
 // Returns the address of `proxy` in agent.toml.
 std::string format_public_address(const Plan& plan, const Node& proxy);
 Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path);

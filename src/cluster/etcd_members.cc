@@ -70,10 +70,13 @@ Result<> announce_etcd_members(const Plan& plan, const OperationOptions& options
 Result<> remove_etcd_member(Plan& plan, const std::string& name, const OperationOptions& options) {
   return update_plan(plan, [&]() -> Result<> {
     for (Node& node : plan.nodes) node.is_spare = node.is_spare || node.name == name;
-    if (plan.get_addresses(Role::kControl).empty()) {
+    const Result<const Node*> member = plan.find_node(name);
+    if (!member) return member.error();
+    const Plan cell_plan = plan.select_cell((*member)->cell_id);
+    if (cell_plan.get_addresses(Role::kControl).empty()) {
       return make_error("cannot drain {}: it is the only etcd member", name);
     }
-    return announce_etcd_members(plan, options);
+    return announce_etcd_members(cell_plan, options);
   });
 }
 

@@ -64,7 +64,8 @@ Result<> mark_node_excluded(Plan& plan, const std::string& name) {
   const Result<const Node*> target = plan.find_node(name);
   if (!target) return target.error();
   const Role role = (*target)->role;
-  if (!(*target)->is_spare && plan.get_addresses(role).size() == 1) {
+  if (!(*target)->is_spare &&
+      plan.select_cell((*target)->cell_id).get_addresses(role).size() == 1) {
     return make_error("cannot exclude {0}: it is the only {1}, expected another {1} in the plan",
                       name, to_string(role));
   }

@@ -22,20 +22,23 @@ bool has_original_stores(const Plan& plan, const StoreList& store_list) {
   if (!store_list.stores.empty()) {
     return store_list == StoreList{.version = 1, .stores = list_active_stores(plan)};
   }
+  const std::size_t store_count = plan.has_cells()
+                                      ? plan.get_cell(plan.get_cell_id()).initial_store_count
+                                      : plan.options.stores.count;
   return std::ranges::all_of(plan.nodes, [&](const Node& node) {
     return node.role != Role::kStore ||
            (node.activation_count == 0 &&
-            node.is_spare == (node.index >= plan.options.stores.count));
+            node.is_spare == (plan.get_index_in_cell(node) >= store_count));
   });
 }
 
 bool is_plan_initialized(const Plan& plan) {
-  return std::filesystem::exists(plan.directory / kInitializedFileName);
+  return std::filesystem::exists(get_initialized_path(plan, plan.get_cell_id()));
 }
 
 Result<> mark_plan_initialized(const Plan& plan) {
   if (is_plan_initialized(plan)) return {};
-  return net::write_file_atomically(plan.directory / kInitializedFileName,
+  return net::write_file_atomically(get_initialized_path(plan, plan.get_cell_id()),
                                     "This cluster has had a partition map.\n", 0644,
                                     net::IfExists::kReplace);
 }
@@ -45,15 +48,18 @@ enum class LocalStores : std::uint8_t { kUnknown, kAllActive, kSomeInactive };
 // Every store of a local cluster has its directory in data/, even if plan.json lacks that store.
 LocalStores classify_local_stores(const Plan& plan) {
   if (!plan.options.hosts.empty()) return LocalStores::kUnknown;
+  const Result<Plan> whole_plan = plan.has_cells() ? load_plan(plan.directory) : plan;
+  if (!whole_plan) return LocalStores::kUnknown;
   bool has_store_directory = false;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(plan.directory / "data", error)) {
     if (!entry.path().filename().string().starts_with(to_string(Role::kStore))) continue;
     has_store_directory = true;
     const auto owns_directory = [&](const Node& node) {
-      return !node.is_spare && plan.get_data_directory(node) == entry.path();
+      return (!node.is_spare || node.cell_id != plan.get_cell_id()) &&
+             plan.get_data_directory(node) == entry.path();
     };
-    if (std::ranges::none_of(plan.nodes, owns_directory)) return LocalStores::kSomeInactive;
+    if (std::ranges::none_of(whole_plan->nodes, owns_directory)) return LocalStores::kSomeInactive;
   }
   return has_store_directory ? LocalStores::kAllActive : LocalStores::kUnknown;
 }

@@ -161,9 +161,9 @@ Result<> drain_process(control::ControlAdmin& control, const Plan& plan, const N
 
 Result<> check_node_name_unused(const Plan& plan, const Node& node) {
   if (node.role == Role::kControl ||
-      !std::filesystem::exists(plan.directory / kInitializedFileName))
+      !std::filesystem::exists(get_initialized_path(plan, node.cell_id)))
     return {};
-  Result<AdminConnection> admin = open_admin_connection(plan);
+  Result<AdminConnection> admin = open_admin_connection(plan.select_cell(node.cell_id));
   if (!admin) return {};
   const Result<std::vector<control::NodeRecord>> records = admin->control.read_nodes();
   if (!records) return {};
@@ -184,7 +184,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
   options.report_progress(fmt::format("Waiting for {} on host {}", node.name, node.host_name));
   Result<> result;
   if (node.role == Role::kStore) {
-    Result<AdminConnection> admin = open_admin_connection(plan);
+    Result<AdminConnection> admin = open_admin_connection(plan.select_cell(node.cell_id));
     if (!admin) return admin.error();
     result = wait_for_lease_change(admin->control, node, /*previous_lease=*/{}, options);
     const bool is_new = node.is_joining && !node.has_entered_map;
@@ -206,7 +206,8 @@ Result<> check_node_lost(const Node& node) {
   return make_error("cannot declare {} lost: it is running, expected a destroyed node", node.name);
 }
 
-Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
+Result<> drain_node(const Plan& whole_plan, const Node& node, const OperationOptions& options) {
+  const Plan plan = whole_plan.select_cell(node.cell_id);
   if (node.role == Role::kControl) {
     return make_error("node is {}, expected a proxy, store, gateway or listener", node.name);
   }

@@ -31,6 +31,6 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
 Result<> check_node_lost(const Node& node);
 
 // Moves the flows or partitions of `node` to other nodes. Its process then exits.
-Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
+Result<> drain_node(const Plan& whole_plan, const Node& node, const OperationOptions& options = {});
 
 }  // namespace sigedge::cluster

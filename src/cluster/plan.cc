@@ -1,10 +1,13 @@
 #include "cluster/plan.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <future>
+#include <set>
 
 #include "base/quote.h"
 #include "cluster/plan_file.h"
@@ -33,6 +36,7 @@ void resolve_host_nodes(const Host& host, std::vector<Node>& nodes) {
     node.dns_name = host.dns_name;
     node.address.ip = node.admin_address.ip = node.peer_address.ip =
         resolved ? resolved->front().ip : host.ip;
+    if (node.cell_address) node.cell_address->ip = node.address.ip;
   }
 }
 
@@ -65,6 +69,7 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
   if (known != known_hosts.end()) {
     host.ip = known->ip;
     host.dns_name = known->dns_name;
+    host.cell_id = known->cell_id;
   } else if (const Result<IpAddress> ip = parse_ip_address(address)) {
     host.ip = *ip;
   } else if (!name_and_address.second.empty()) {
@@ -99,6 +104,15 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
   const std::vector<std::string> targets =
       absl::StrSplit(host_and_targets.second, '+', absl::SkipEmpty());
   for (const std::string& target : targets) {
+    if (constexpr std::string_view kPrefix = "cell:"; target.starts_with(kPrefix)) {
+      std::size_t id = 0;
+      if (!absl::SimpleAtoi(target.substr(kPrefix.size()), &id) || id >= kMaxCellCount) {
+        return make_error("host {} has target {}, expected cell:0 to cell:{}", host.name,
+                          quote_text(target), kMaxCellCount - 1);
+      }
+      host.cell_id = static_cast<CellId>(id);
+      continue;
+    }
     if (target.find(':') != std::string::npos) {
       host.node_names.push_back(target);
       continue;
@@ -140,6 +154,54 @@ std::size_t Node::make_next_activation_count() const {
 std::string Node::get_zone_name() const { return fmt::format("zone-{}", zone_index); }
 
 std::string Node::get_file_stem() const { return fmt::format("{}-{}", to_string(role), index); }
+
+const CellOptions& Plan::get_cell(CellId id) const {
+  return options.cells.at(static_cast<std::size_t>(id));
+}
+
+CellOptions& Plan::get_cell(CellId id) { return options.cells.at(static_cast<std::size_t>(id)); }
+
+Result<CellId> Plan::find_cell(std::string_view name) const {
+  std::vector<std::string_view> names;
+  for (const CellOptions& cell : options.cells) {
+    if (cell.is_removed) continue;
+    if (cell.name == name || fmt::to_string(static_cast<int>(cell.id)) == name) return cell.id;
+    names.push_back(cell.name);
+  }
+  if (names.empty()) return make_error("cell is {}, but the plan has no cells", quote_text(name));
+  return make_error("cell is {}, expected one of {}", quote_text(name), fmt::join(names, ", "));
+}
+
+std::vector<CellId> Plan::list_cell_ids() const {
+  std::set<CellId> ids;
+  for (const Node& node : nodes) {
+    if (!has_cells() || !get_cell(node.cell_id).is_removed) ids.insert(node.cell_id);
+  }
+  return {ids.begin(), ids.end()};
+}
+
+Plan Plan::select_cell(CellId id) const {
+  Plan plan = *this;
+  std::erase_if(plan.nodes, [id](const Node& node) { return node.cell_id != id; });
+  return plan;
+}
+
+std::vector<Plan> Plan::list_cell_plans() const {
+  std::vector<Plan> plans;
+  for (const CellId id : list_cell_ids()) plans.push_back(select_cell(id));
+  return plans;
+}
+
+std::size_t Plan::get_index_in_cell(const Node& node) const {
+  return std::ranges::count_if(nodes, [&](const Node& other) {
+    return other.role == node.role && other.cell_id == node.cell_id && other.index < node.index;
+  });
+}
+
+const std::vector<std::string>& Plan::get_core_addresses(CellId id) const {
+  const bool has_own_pool = has_cells() && !get_cell(id).core_addresses.empty();
+  return has_own_pool ? get_cell(id).core_addresses : options.core_addresses;
+}
 
 Result<const Node*> Plan::find_node(std::string_view name) const {
   const auto node = std::ranges::find(nodes, name, &Node::name);
@@ -187,8 +249,13 @@ std::filesystem::path Plan::get_state_directory(const Node& node) const {
   return directory / "data" / "state" / node.get_file_stem();
 }
 
-std::filesystem::path Plan::get_key_ring_path(Role role) const {
-  const std::string path = get_credential_path(kKeyRingFileName);
+std::filesystem::path Plan::get_cell_key_ring_path(CellId cell_id) const {
+  return get_credential_path(service::make_key_ring_file_name(cell_id));
+}
+
+std::filesystem::path Plan::get_key_ring_path(Role role, CellId cell_id) const {
+  // The keys of SIP tokens are common to all cells.
+  const std::string path = get_cell_key_ring_path(role == Role::kGateway ? CellId{} : cell_id);
   return admin_public_key ? service::get_role_key_ring_path(path, role) : path;
 }
 

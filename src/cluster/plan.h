@@ -4,6 +4,9 @@
 //   credentials/{node-ca,phone-ca,admin,phone,proxy-0,...}.{crt,key}
 //   credentials/{cluster-keys,cluster-keys.proxy,cluster-keys.gateway,admin-signing-key}.toml
 //   data/store-0/ ...  logs/proxy-0.log ...  cluster.json      (written when the cluster runs)
+//
+// A plan with cells also has cells.toml, and credentials/cell-1-keys.toml and so on. Node names are
+// unique across its cells.
 #pragma once
 
 #include <filesystem>
@@ -19,6 +22,7 @@
 #include "crypto/signature.h"
 #include "net/certificate.h"
 #include "net/file_descriptor.h"
+#include "protocol/cell_map.h"
 #include "protocol/transport.h"
 
 namespace sigedge::cluster {
@@ -38,13 +42,14 @@ struct Host {
   std::vector<IpAddress> public_ips;      // Of a one-to-one NAT. Its proxies advertise them.
   std::optional<std::size_t> zone_index;  // If empty, its index in the plan decides.
   std::string dns_name;                   // If not empty, the host's address can change.
+  CellId cell_id{};                       // `roles` applies to the nodes of this cell.
 
   [[nodiscard]] std::string format_address() const;
 };
 
-// Parses NAME[=ADDRESS][@PUBLIC_IP...][/TARGET+TARGET...], where TARGET is ROLE or ROLE:INDEX.
-// Resolves NAME if there is no ADDRESS, unless one of `known_hosts` has that name. An ADDRESS that
-// is not an IP address becomes `dns_name`.
+// Parses NAME[=ADDRESS][@PUBLIC_IP...][/TARGET+TARGET...], where TARGET is ROLE, ROLE:INDEX or
+// cell:ID. Resolves NAME if there is no ADDRESS, unless one of `known_hosts` has that name. An
+// ADDRESS that is not an IP address becomes `dns_name`.
 Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_hosts = {});
 
 struct RoleOptions {
@@ -54,14 +59,27 @@ struct RoleOptions {
   std::size_t worker_count = 0;  // With 0, each node derives it from its share of the host's CPUs.
 };
 
+struct CellOptions {
+  CellId id{};  // Its index in PlanOptions::cells.
+  std::string name;
+  std::string region;
+  std::uint16_t weight = Cell().weight;
+  std::optional<CellId> partner;
+  std::vector<std::string> core_addresses;  // Of its gateways. The default is the plan's.
+  std::size_t initial_store_count = 0;      // Set when its nodes are assigned.
+  bool is_removed = false;                  // Its nodes are then spares, and its ID stays unused.
+};
+
 struct PlanOptions {
+  // Empty means a single cell that has no cell map. The counts below are those of each cell.
+  std::vector<CellOptions> cells;
   RoleOptions proxies{.count = 3};
   RoleOptions stores{.count = 3};
   RoleOptions gateways;
   RoleOptions listeners{.count = 0};
   std::size_t control_count = 1;
-  // Node i of each role, and host i, are in zone i % zone_count. A node runs on a host of its
-  // zone if one accepts its role, and otherwise on any that does.
+  // A cell's node i of each role, and its host i, are in zone i % zone_count. A node runs on a host
+  // of its zone if one accepts its role, and otherwise on any that does.
   std::size_t zone_count = 3;
 
   // Empty means one host, "localhost", with the loopback address.
@@ -73,7 +91,8 @@ struct PlanOptions {
   std::uint16_t base_port = 0;
 
   std::string service_name = "edge.sigedge.test";
-  std::vector<std::string> core_addresses;  // HOST:PORT of each member; gateways resolve them.
+  // HOST:PORT of each member; gateways resolve them. create_plan() adds those of `cells`.
+  std::vector<std::string> core_addresses;
   Transport core_transport = Transport::kTcp;
   bool core_uses_tls = false;  // Requires TCP.
   // HOST[:PORT] that names all gateways in SIP headers. Empty means the address of gateway:0.
@@ -90,6 +109,7 @@ struct Node {
   std::string name;  // ROLE:INDEX; also its name in etcd and in the partition map.
   Role role = Role::kProxy;
   std::size_t index = 0;
+  CellId cell_id{};
   std::size_t zone_index = 0;
   std::string host_name;
   bool is_spare = false;
@@ -103,10 +123,12 @@ struct Node {
   SocketAddress admin_address;
   // An etcd member's peer port, the first of a gateway's trunk ports, or a listener's WSS port.
   SocketAddress peer_address;
-  // Of its host. The three addresses are then as of the latest resolve_dns_names().
+  // A gateway's port for the gateways of other cells, in a plan that has cells.
+  std::optional<SocketAddress> cell_address;
+  // Of its host. The addresses are then as of the latest resolve_dns_names().
   std::string dns_name;
 
-  // Returns one of the three addresses as HOST:PORT, with `dns_name` if there is one.
+  // Returns one of its addresses as HOST:PORT, with `dns_name` if there is one.
   [[nodiscard]] std::string format_address(const SocketAddress& own_address) const;
   [[nodiscard]] bool has_unresolved_name() const;
   // Returns a count above every earlier one of this node, in any copy of the plan.
@@ -133,6 +155,25 @@ struct Plan {
   // Keeps other clusters on this machine off the free ports while any copy of the plan exists.
   std::shared_ptr<PortReservation> port_reservation;
 
+  [[nodiscard]] bool has_cells() const { return !options.cells.empty(); }
+  // Both require has_cells().
+  [[nodiscard]] const CellOptions& get_cell(CellId id) const;
+  [[nodiscard]] CellOptions& get_cell(CellId id);
+  // `name` is a cell's name or ID. Removed cells are not found.
+  [[nodiscard]] Result<CellId> find_cell(std::string_view name) const;
+  // Returns the cells of `nodes` that are not removed.
+  [[nodiscard]] std::vector<CellId> list_cell_ids() const;
+  // Returns a copy with only the nodes of that cell, as operations on a running cluster need it.
+  [[nodiscard]] Plan select_cell(CellId id) const;
+  [[nodiscard]] std::vector<Plan> list_cell_plans() const;
+  // Returns the cell of a plan that has the nodes of only one.
+  [[nodiscard]] CellId get_cell_id() const {
+    return nodes.empty() ? CellId{} : nodes.front().cell_id;
+  }
+  // Returns the number of earlier nodes with the role and the cell of `node`.
+  [[nodiscard]] std::size_t get_index_in_cell(const Node& node) const;
+  [[nodiscard]] const std::vector<std::string>& get_core_addresses(CellId id) const;
+
   [[nodiscard]] Result<const Node*> find_node(std::string_view name) const;
   // Returns at least one node. An empty `host_name` selects every host.
   [[nodiscard]] Result<std::vector<const Node*>> find_host_nodes(std::string_view host_name) const;
@@ -147,7 +188,9 @@ struct Plan {
   // Returns where a proxy, store or gateway saves what eases its restart.
   [[nodiscard]] std::filesystem::path get_state_directory(const Node& node) const;
   // Returns the file with the cluster keys of a proxy, gateway or listener.
-  [[nodiscard]] std::filesystem::path get_key_ring_path(Role role) const;
+  [[nodiscard]] std::filesystem::path get_key_ring_path(Role role, CellId cell_id = {}) const;
+  // Returns the administrator's file, from which those derive.
+  [[nodiscard]] std::filesystem::path get_cell_key_ring_path(CellId cell_id) const;
   [[nodiscard]] std::string get_gateway_name() const;
 };
 
@@ -159,11 +202,11 @@ void resolve_dns_names(Plan& plan);
 Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path& directory);
 Result<Plan> load_plan(const std::filesystem::path& directory);
 // Writes a key ring with one fresh key to `path`, which must not exist.
-Result<> create_key_ring(const std::string& path);
+Result<> create_key_ring(const std::string& path, CellId cell_id = {});
 // Sets `cluster_id` and `admin_public_key`, and creates the signing key unless its file exists.
 Result<> create_cluster_identity(Plan& plan);
 // Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it. The
-// proxies in agent.toml follow the change.
+// proxies in agent.toml, and cells.toml, follow the change. `plan` then has all cells.
 Result<> update_plan(Plan& plan, const std::function<Result<>()>& change);
 // Replaces the key and certificate of every node and of the admin.
 Result<> renew_node_credentials(const Plan& plan);
@@ -179,11 +222,11 @@ struct ActivatedNode {
 };
 
 // Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
-// ROLE selects a joining node, or else the first spare, or else a new node, on `host` if that is
-// given. It inherits the edits in the files of its role; `report_differing_key` receives each other
-// key. If `check_new_node` rejects a new node, no file changes.
+// ROLE selects a joining node, or else the first spare, or else a new node, of `cell_id` and on
+// `host` if that is given. It inherits the edits in the files of its role; `report_differing_key`
+// receives each other key. If `check_new_node` rejects a new node, no file changes.
 Result<ActivatedNode> activate_node(
-    Plan& plan, std::string_view target, const std::optional<Host>& host,
+    Plan& plan, std::string_view target, CellId cell_id, const std::optional<Host>& host,
     const std::function<void(const std::string&)>& report_differing_key,
     const std::function<Result<>(const Node&)>& check_new_node);
 // Call it once the node `name` is ready. An etcd member can then also found a new etcd cluster.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/quote.h"
+#include "cluster/cell_files.h"
 #include "cluster/certificates.h"
 #include "cluster/config_edits.h"
 #include "cluster/core_files.h"
@@ -27,6 +28,10 @@ Result<> validate_hosts(const PlanOptions& options) {
   std::set<std::string> names;
   std::set<IpAddress> ips;
   for (const Host& host : options.hosts) {
+    if (static_cast<std::size_t>(host.cell_id) >= std::max<std::size_t>(options.cells.size(), 1)) {
+      return make_error("host {} has the target cell:{}, expected a cell of the plan", host.name,
+                        static_cast<int>(host.cell_id));
+    }
     if (!names.insert(host.name).second ||
         (options.base_port != 0 && !ips.insert(host.ip).second)) {
       return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
@@ -39,25 +44,23 @@ Result<> validate_hosts(const PlanOptions& options) {
 Result<> assign_nodes(Plan& plan) {
   const PlanOptions& options = plan.options;
   if (options.zone_count == 0) return Error{"zone count is 0, expected at least 1"};
-  if (options.stores.count < kReplicaCount || options.stores.count > kMaxStoreCount) {
-    return make_error("store count is {}, expected {} to {}", options.stores.count, kReplicaCount,
-                      kMaxStoreCount);
-  }
+  if (options.cells.size() > kMaxCellCount)
+    return make_error("cell count is {}, expected at most {}", options.cells.size(), kMaxCellCount);
   if (Result<> valid = validate_hosts(options); !valid) return valid;
-  for (const auto& [role, counts] :
-       {std::pair(Role::kControl, RoleOptions{.count = options.control_count}),
-        std::pair(Role::kStore, options.stores), std::pair(Role::kGateway, options.gateways),
-        std::pair(Role::kProxy, options.proxies), std::pair(Role::kListener, options.listeners)}) {
-    for (std::size_t index = 0; index < counts.count + counts.spare_count; ++index) {
-      if (Result<> added = append_node(plan, role, index >= counts.count); !added) return added;
-    }
+  for (std::size_t id = 0; id < std::max<std::size_t>(options.cells.size(), 1); ++id) {
+    if (Result<> added = append_cell_nodes(plan, static_cast<CellId>(id), options); !added)
+      return added;
   }
   for (const Host& host : options.hosts) {
     for (const std::string& name : host.node_names) {
       if (const auto node = plan.find_node(name); !node) return node.error();
     }
   }
+  merge_core_pools(plan);
   resolve_dns_names(plan);
+  if (plan.has_cells()) {
+    if (const Result<CellMap> map = make_cell_map(plan); !map) return map.error();
+  }
   return validate_overrides(plan);
 }
 
@@ -78,14 +81,14 @@ CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
   if (node.role == Role::kControl && hosts.front().starts_with("127.")) {
     hosts.emplace_back("127.0.0.1");
   }
-  return make_node_profile(node.role, node.name, hosts);
+  return make_node_profile(node.role, node.name, hosts, node.cell_id);
 }
 
 Result<> write_node_files(const Plan& plan, const Node& node, const Authority& authority) {
   // A plan of release 0.4.0 has no keys for listeners.
   if (const fs::path path = plan.get_credential_path(kKeyRingFileName);
       node.role == Role::kListener && fs::exists(path) &&
-      !fs::exists(plan.get_key_ring_path(node.role))) {
+      !fs::exists(plan.get_key_ring_path(node.role)) && node.cell_id == CellId{}) {
     const Result<service::KeyRingFile> keys = service::read_key_ring_file(path);
     Result<> written =
         keys ? service::write_key_ring_file(path, *keys, net::IfExists::kReplace) : keys.error();
@@ -130,7 +133,11 @@ Result<> write_plan_files(Plan& plan) {
       phone_authority->issue_files(make_phone_profile("sip:phone@" + plan.options.service_name),
                                    plan.get_credential_path("phone"));
   if (!result) return result;
-  result = create_key_ring(plan.get_credential_path(kKeyRingFileName));
+  for (const CellId cell_id : plan.list_cell_ids()) {
+    if (result) result = create_key_ring(plan.get_cell_key_ring_path(cell_id), cell_id);
+    if (result) result = write_etcd_authority(plan, cell_id);
+  }
+  if (result) result = write_cell_map(plan);
   // Supervisor::start_cluster() writes a local cluster's agent.toml once its nodes are ready.
   if (result && !plan.options.hosts.empty()) {
     result = write_agent_config(plan, plan.directory / kAgentConfigFileName);
@@ -150,6 +157,10 @@ Result<> merge_host(Plan& plan, const Host& host) {
   }
   auto entry = std::ranges::find(hosts, host.name, &Host::name);
   if (entry == hosts.end()) entry = hosts.insert(entry, host);
+  if (entry->cell_id != host.cell_id) {
+    return make_error("host {} is in {}, expected a host of {}", host.name,
+                      plan.get_cell(entry->cell_id).name, plan.get_cell(host.cell_id).name);
+  }
   const std::size_t zone_index = get_host_zone(plan, host.name);
   if (entry->ip != host.ip || host.zone_index.value_or(zone_index) != zone_index) {
     return make_error("host {} is planned at {} in zone {}, expected those values or a new name",
@@ -172,12 +183,15 @@ Result<> check_supplied_credential(const Plan& plan, const Node& node) {
         node.name, context.error().message);
   }
   const net::CertificateInfo certificate = (*context)->get_certificate_info();
-  if (certificate.role == node.role && certificate.identity == node.name) return {};
-  return make_error("{}.crt is for {}, expected the URI SAN {}", prefix, certificate.identity,
-                    net::make_node_uri(node.role, node.name));
+  if (certificate.role == node.role && certificate.identity == node.name &&
+      CellId{certificate.cell_id} == node.cell_id)
+    return {};
+  return make_error(
+      "{}.crt is for {}, expected the URI SAN {}", prefix, certificate.identity,
+      net::make_node_uri(node.role, node.name, static_cast<std::uint8_t>(node.cell_id)));
 }
 
-Result<> append_new_node(Plan& plan, Role role, std::string_view target,
+Result<> append_new_node(Plan& plan, Role role, CellId cell_id, std::string_view target,
                          const std::optional<Host>& host,
                          const std::function<Result<>(const Node&)>& check_new_node) {
   const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
@@ -192,7 +206,7 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
     if (const auto parsed = read_config_string(plan, peer, "name", ""); !parsed)
       return parsed.error();
   }
-  Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
+  Result<> result = append_node(plan, role, cell_id, /*is_spare=*/false, required_host);
   resolve_dns_names(plan);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
   if (result) result = check_new_node(plan.nodes.back());
@@ -225,10 +239,10 @@ Result<net::FileDescriptor> try_lock_node(const Plan& plan, const Node& node) {
   return service::try_lock_path(plan.get_credential_path(node.get_file_stem() + ".crt"));
 }
 
-std::vector<Node>::iterator select_planned_node(Plan& plan, std::string_view target,
+std::vector<Node>::iterator select_planned_node(Plan& plan, std::string_view target, CellId cell_id,
                                                 const std::optional<Host>& host) {
   const auto matches_target = [&](const Node& node) {
-    return !node.is_excluded && to_string(node.role) == target &&
+    return !node.is_excluded && node.cell_id == cell_id && to_string(node.role) == target &&
            (!host || host->name == node.host_name);
   };
   // etcd admits one member at a time, so concurrent commands follow the same one.
@@ -273,9 +287,11 @@ fs::path get_drained_path(const Plan& plan, const Node& node) {
 
 }  // namespace
 
-Result<> create_key_ring(const std::string& path) {
+Result<> create_key_ring(const std::string& path, CellId cell_id) {
+  const auto key_id = static_cast<KeyId>(static_cast<int>(cell_id) * kKeyIdsPerCell + 1);
   return service::write_key_ring_file(
-      path, {.keys = {service::generate_cluster_key(1)}, .active_key_id = 1}, net::IfExists::kFail);
+      path, {.keys = {service::generate_cluster_key(key_id)}, .active_key_id = key_id},
+      net::IfExists::kFail);
 }
 
 Result<> create_cluster_identity(Plan& plan) {
@@ -301,6 +317,8 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
   plan = *std::move(stored);
   const Plan previous_plan = plan;
   Result<> result = change();
+  // A host's export keeps the administrator's map.
+  if (result && fs::exists(plan.get_credential_path("admin.key"))) result = write_cell_map(plan);
   if (result) result = save_plan(plan);
   return result ? update_agent_proxies(previous_plan, plan) : result;
 }
@@ -334,10 +352,14 @@ Result<> renew_node_credentials(const Plan& plan) {
 std::vector<fs::path> list_plan_entries(const fs::path& directory) {
   std::vector<fs::path> entries;
   for (const std::string_view name : std::initializer_list<std::string_view>{
-           kPlanFileName, kProcessListFileName, kInitializedFileName, kAgentConfigFileName,
-           "config", "credentials", "data", "logs", kCoreDirectoryName}) {
+           kPlanFileName, kProcessListFileName, kCellMapFileName, kAgentConfigFileName, "config",
+           "credentials", "data", "logs", kCoreDirectoryName}) {
     std::error_code error;
     if (fs::exists(directory / name, error)) entries.push_back(directory / name);
+  }
+  for (std::size_t id = 0; id < kMaxCellCount; ++id) {
+    const fs::path path = get_initialized_path({.directory = directory}, static_cast<CellId>(id));
+    if (std::error_code error; fs::exists(path, error)) entries.push_back(path);
   }
   return entries;
 }
@@ -369,9 +391,10 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   if (!excluded_names) return excluded_names.error();
   std::set<fs::path> paths = {plan.directory / kPlanFileName,
                               plan.get_credential_path("node-ca.crt")};
-  if (const fs::path path = plan.directory / kInitializedFileName; fs::exists(path))
-    paths.insert(path);
+  if (plan.has_cells()) paths.insert(plan.directory / kCellMapFileName);
   for (const Node* node : *nodes) {
+    if (const fs::path path = get_initialized_path(plan, node->cell_id); fs::exists(path))
+      paths.insert(path);
     if (excluded_names->contains(node->name)) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
@@ -380,13 +403,21 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
         node->role == Role::kControl && fs::exists(path)) {
       paths.insert(path);
     }
+    if (node->role == Role::kControl) {
+      if (Result<> written = write_etcd_authority(plan, node->cell_id); !written) return written;
+      paths.insert(get_etcd_authority_path(plan, node->cell_id));
+    }
     const bool faces_phones = node->role == Role::kProxy || node->role == Role::kListener;
     if (faces_phones) paths.insert(plan.get_credential_path("phone-ca.crt"));
     if (node->role == Role::kGateway && plan.options.core_uses_tls) {
       paths.insert(plan.get_credential_path("core-ca.crt"));
     }
     if (faces_phones || node->role == Role::kGateway) {
-      paths.insert(plan.get_key_ring_path(node->role));
+      paths.insert(plan.get_key_ring_path(node->role, node->cell_id));
+    }
+    for (const CellOptions& guest : plan.options.cells) {
+      if (node->role == Role::kProxy && guest.partner == node->cell_id)
+        paths.insert(plan.get_key_ring_path(node->role, guest.id));
     }
   }
   for (const fs::path& path : paths) {
@@ -414,7 +445,7 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
 }
 
 Result<ActivatedNode> activate_node(
-    Plan& plan, std::string_view target, const std::optional<Host>& host,
+    Plan& plan, std::string_view target, CellId cell_id, const std::optional<Host>& host,
     const std::function<void(const std::string&)>& report_differing_key,
     const std::function<Result<>(const Node&)>& check_new_node) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
@@ -425,14 +456,16 @@ Result<ActivatedNode> activate_node(
   net::FileDescriptor lock;
   const Result<> updated = update_plan(plan, [&]() -> Result<> {
     if (Result<> merged = host ? merge_host(plan, *host) : Result<>(); !merged) return merged;
-    node = select_planned_node(plan, target, host);
+    node = select_planned_node(plan, target, cell_id, host);
     const bool was_active = node != plan.nodes.end() && !node->is_spare;
     if (!was_active && *role == Role::kControl &&
         fs::exists(plan.get_credential_path("admin.key"))) {
-      if (Result<> joined = check_etcd_members_joined(plan); !joined) return joined;
+      if (Result<> joined = check_etcd_members_joined(plan.select_cell(cell_id)); !joined)
+        return joined;
     }
     if (node == plan.nodes.end()) {
-      if (Result<> added = append_new_node(plan, *role, target, host, check_new_node); !added)
+      if (Result<> added = append_new_node(plan, *role, cell_id, target, host, check_new_node);
+          !added)
         return added;
       node = std::prev(plan.nodes.end());
     }

@@ -62,15 +62,19 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Transport, {{Transport::kUdp, "udp"}, {Transport::k
 namespace sigedge::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index,
-                                   dns_name)
+                                   dns_name, cell_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CellOptions, id, name, region, weight, partner, core_addresses,
+                                   initial_store_count, is_removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, listeners, control_count,
-                                   zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
-                                   service_name, core_transport, core_uses_tls, gateway_name,
-                                   standby_keepalive, keepalive_interval, flow_lifetime, overrides)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
-                                   is_excluded, is_joining, has_entered_map, activation_count,
-                                   address, admin_address, peer_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, cells, proxies, stores, gateways, listeners,
+                                   control_count, zone_count, hosts, use_ipv6, use_distinct_ips,
+                                   base_port, service_name, core_transport, core_uses_tls,
+                                   gateway_name, standby_keepalive, keepalive_interval,
+                                   flow_lifetime, overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, cell_id, zone_index, host_name,
+                                   is_spare, is_excluded, is_joining, has_entered_map,
+                                   activation_count, address, admin_address, peer_address,
+                                   cell_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes, cluster_id)
 
 namespace {
@@ -95,16 +99,20 @@ Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json
 void add_default_members(nlohmann::json& document) {
   document.emplace("cluster_id", "");
   document.at("options").emplace("gateway_name", "");
+  document["options"].emplace("cells", nlohmann::json::array());
   document["options"].emplace("core_uses_tls", false);
   document["options"].emplace("listeners", PlanOptions().listeners);
   for (nlohmann::json& host : document["options"].at("hosts")) {
     host.emplace("public_ips", nlohmann::json::array());
     host.emplace("zone_index", nullptr);
     host.emplace("dns_name", "");
+    host.emplace("cell_id", 0);
   }
   const std::size_t zone_count = document["options"].at("zone_count");
   if (zone_count == 0) throw std::invalid_argument("zone_count is 0, expected at least 1");
   for (nlohmann::json& node : document.at("nodes")) {
+    node.emplace("cell_id", 0);
+    node.emplace("cell_address", nullptr);
     node.emplace("is_excluded", false);
     node.emplace("is_joining", false);
     node.emplace("has_entered_map", false);
@@ -113,7 +121,28 @@ void add_default_members(nlohmann::json& document) {
   }
 }
 
+void check_cell_ids(const Plan& plan) {
+  const std::vector<CellOptions>& cells = plan.options.cells;
+  const auto check_id = [&](CellId id) {
+    if (static_cast<std::size_t>(id) >= std::max<std::size_t>(cells.size(), 1))
+      throw std::invalid_argument(fmt::format("no cell has the ID {}", static_cast<int>(id)));
+  };
+  for (const Node& node : plan.nodes) check_id(node.cell_id);
+  for (const CellOptions& cell : cells) {
+    check_id(cell.partner.value_or(cell.id));
+    if (static_cast<std::ptrdiff_t>(cell.id) != &cell - cells.data())
+      throw std::invalid_argument("the cells are not in the order of their IDs");
+  }
+  if (plan.list_cell_ids().empty()) throw std::invalid_argument("no cell has a node");
+}
+
 }  // namespace
+
+std::filesystem::path get_initialized_path(const Plan& plan, CellId cell_id) {
+  return plan.directory / (cell_id == CellId{} ? std::string(kInitializedFileName)
+                                               : fmt::format("{}-cell-{}", kInitializedFileName,
+                                                             static_cast<int>(cell_id)));
+}
 
 Result<> save_plan(const Plan& plan) {
   nlohmann::json document = plan;
@@ -126,6 +155,7 @@ Result<Plan> load_plan(const std::filesystem::path& directory) {
   return read_json_file<Plan>(directory / kPlanFileName, [&](nlohmann::json document) {
     add_default_members(document);
     auto plan = document.get<Plan>();
+    check_cell_ids(plan);
     plan.options.core_addresses =
         absl::StrSplit(document["options"].at("core_address").get<std::string>(), ',');
     if (document.contains("admin_public_key")) {
@@ -165,6 +195,10 @@ Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> proce
                        {"command", command},
                        {"data_directory", plan.get_data_directory(*node)}});
     if (node->role == Role::kListener) entries.back()["websocket_address"] = node->peer_address;
+    if (node->cell_address) entries.back()["cell_address"] = node->cell_address;
+    if (!plan.has_cells()) continue;
+    const CellOptions& cell = plan.get_cell(node->cell_id);
+    entries.back().update({{"cell", cell.name}, {"cell_id", cell.id}, {"region", cell.region}});
   }
   return write_json_file(plan.directory / kProcessListFileName, {{"processes", entries}});
 }

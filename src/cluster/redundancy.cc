@@ -64,7 +64,7 @@ std::vector<std::string> find_single_points_of_failure(const Plan& plan) {
   }
 
   std::set<std::string> core_hosts;
-  for (const std::string& address : plan.options.core_addresses) {
+  for (const std::string& address : plan.get_core_addresses(plan.get_cell_id())) {
     core_hosts.insert(address.substr(0, address.rfind(':')));
   }
   if (core_hosts.size() == 1) {

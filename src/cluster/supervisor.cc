@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "cluster/admin_connection.h"
+#include "cluster/cell_files.h"
 #include "cluster/certificates.h"
 #include "cluster/config_files.h"
 #include "cluster/initial_map.h"
@@ -63,9 +64,10 @@ Result<> check_proxy_views(std::vector<const Node*> nodes) {
     const Result<service::MetricSamples> metrics = service::fetch_metrics(proxy->admin_address);
     if (!metrics) return metrics.error();
     const auto known_count = static_cast<std::size_t>(metrics->sum_values("sigedge_known_proxies"));
-    if (known_count < nodes.size()) {
+    const std::size_t expected_count = std::ranges::count(nodes, proxy->cell_id, &Node::cell_id);
+    if (known_count < expected_count) {
       return make_error("{} knows {} proxies, expected at least {}", proxy->name, known_count,
-                        nodes.size());
+                        expected_count);
     }
   }
   return {};
@@ -130,10 +132,9 @@ Supervisor::~Supervisor() { stop_cluster(0s); }
 Result<> Supervisor::start_cluster() {
   const auto nodes = plan_.find_host_nodes(options_.host_name);
   if (!nodes) return nodes.error();
-  const std::optional<std::string> signer = find_map_signer(plan_, *nodes);
   Result<> result = prepare_directories();
   is_restart_ = has_saved_state(plan_, *nodes);
-  if (result) result = is_restart_ ? restart_nodes(signer) : start_in_stages(signer);
+  if (result) result = is_restart_ ? restart_nodes() : start_in_stages();
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
   if (result && !is_restart_) std::ignore = stop_drained_nodes();
   return result ? finish_start(*nodes) : result;
@@ -154,8 +155,7 @@ Result<> Supervisor::try_finish_start() {
   const auto nodes = plan_.find_host_nodes(options_.host_name);
   if (!nodes) return nodes.error();
   // Without a map, no store becomes ready.
-  if (const auto signer = find_map_signer(plan_, *nodes); signer && !has_published_map_)
-    std::ignore = publish_map(*signer);
+  std::ignore = publish_maps();
   for (const Node* node : *nodes) {
     if (node->is_spare || is_exited_etcd_member(*node)) continue;
     if (!find_pid(*node)) return make_error("{} exited", node->name);
@@ -178,15 +178,13 @@ Result<> Supervisor::finish_start(const std::vector<const Node*>& nodes) {
   return write_process_list();
 }
 
-Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signer) {
+Result<> Supervisor::start_in_stages() {
   // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
   Result<> result = start_roles_and_wait({Role::kControl});
   if (!result) return result;
   const auto stores = start_roles({Role::kStore});
   if (!stores) return stores.error();
-  if (map_signer) {
-    result = poll_while_running([&] { return publish_map(*map_signer); });
-  }
+  result = poll_while_running([&] { return publish_maps(); });
   for (const Node* store : *stores) {
     if (result) result = wait_until_ready(*store);
   }
@@ -195,7 +193,7 @@ Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signe
   return result;
 }
 
-Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer) {
+Result<> Supervisor::restart_nodes() {
   const auto nodes =
       start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy, Role::kListener});
   if (!nodes) return nodes.error();
@@ -216,7 +214,7 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
     if (!etcd_result) {
       etcd_result = check_nodes(/*selects_etcd=*/true);
       if (etcd_result) etcd_result = stop_drained_nodes();
-      if (etcd_result && map_signer) etcd_result = publish_map(*map_signer);
+      if (etcd_result) etcd_result = publish_maps();
     }
     Result<> ready = check_nodes(/*selects_etcd=*/false);
     if (etcd_result || (ready && net::read_monotonic_time() >= etcd_deadline)) return ready;
@@ -228,9 +226,28 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   return result;
 }
 
-Result<> Supervisor::publish_map(const std::string& map_signer) {
-  Result<> result = publish_initial_partition_map(copy_resolved_plan(plan_), map_signer);
-  has_published_map_ = static_cast<bool>(result);
+Result<> Supervisor::run_once_per_cell(std::set<CellId>& finished_ids,
+                                       Result<> (Supervisor::*action)(CellId)) {
+  Result<> first_result;
+  for (const CellId cell_id : plan_.list_cell_ids()) {
+    if (finished_ids.contains(cell_id)) continue;
+    const Result<> result = (this->*action)(cell_id);
+    if (result) finished_ids.insert(cell_id);
+    if (first_result) first_result = result;
+  }
+  return first_result;
+}
+
+Result<> Supervisor::publish_maps() {
+  return run_once_per_cell(published_cell_ids_, &Supervisor::publish_map);
+}
+
+Result<> Supervisor::publish_map(CellId cell_id) {
+  const Plan plan = plan_.select_cell(cell_id);
+  const auto nodes = plan.find_host_nodes(options_.host_name);
+  const std::optional<std::string> signer = nodes ? find_map_signer(plan, *nodes) : std::nullopt;
+  if (!signer) return {};
+  Result<> result = publish_initial_partition_map(copy_resolved_plan(plan), *signer);
   if (!result && result.error().message == kLostMapMessage &&
       !std::exchange(has_reported_lost_map_, true)) {
     options_.report_warning(kLostMapMessage);
@@ -239,19 +256,23 @@ Result<> Supervisor::publish_map(const std::string& map_signer) {
 }
 
 Result<> Supervisor::stop_drained_nodes() {
+  return run_once_per_cell(drain_checked_cell_ids_, &Supervisor::stop_drained_cell_nodes);
+}
+
+Result<> Supervisor::stop_drained_cell_nodes(CellId cell_id) {
   const auto own_node = std::ranges::find_if(plan_.nodes, [&](const Node& node) {
-    return children_.contains(node.name) && !node.is_spare;
+    return node.cell_id == cell_id && children_.contains(node.name) && !node.is_spare;
   });
-  if (has_read_deactivations_ || own_node == plan_.nodes.end()) return {};
-  Plan plan = copy_resolved_plan(plan_);
+  if (own_node == plan_.nodes.end()) return {};
+  Plan plan = copy_resolved_plan(plan_.select_cell(cell_id));
   Result<AdminConnection> admin = open_admin_connection(plan, own_node->get_file_stem());
   if (!admin) return admin.error();
   const auto counts = admin->control.read_deactivations();
   if (!counts) return counts.error();
   for (Node& node : plan_.nodes) {
     const auto count = counts->find(node.name);
-    if (count == counts->end() || !children_.contains(node.name) || node.is_spare ||
-        node.activation_count >= count->second) {
+    if (count == counts->end() || node.cell_id != cell_id || !children_.contains(node.name) ||
+        node.is_spare || node.activation_count >= count->second) {
       continue;
     }
     if (Result<> saved = deactivate_node(plan, node.name, count->second); !saved) return saved;
@@ -263,7 +284,6 @@ Result<> Supervisor::stop_drained_nodes() {
         fmt::format("stopping {0}, which was drained; `sigedge add {0}` starts it", node.name));
     send_signal(node, SIGTERM);
   }
-  has_read_deactivations_ = true;
   return {};
 }
 
@@ -271,6 +291,7 @@ Result<> Supervisor::start_added_nodes() {
   Result<Plan> plan = load_plan(plan_.directory);
   if (!plan) return plan.error();
   plan_.nodes = std::move(plan->nodes);
+  plan_.options = std::move(plan->options);
   for (const Node& node : plan_.nodes) {
     const auto child = children_.find(node.name);
     if (child == children_.end()) continue;
@@ -310,6 +331,10 @@ Result<> Supervisor::start_node(const Node& node) {
         normalize_pem_file(std::filesystem::canonical(plan_.get_credential_path("node-ca.crt")));
     if (!normalized)
       options_.report_warning("etcd will skip a certificate: " + normalized.error().message);
+  }
+  if (node.role == Role::kControl) {
+    if (const Result<> written = write_etcd_authority(plan_, node.cell_id); !written)
+      options_.report_warning("etcd keeps its previous authorities: " + written.error().message);
   }
   if (children_.empty()) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
@@ -393,7 +418,8 @@ Result<> Supervisor::poll_while_running(const std::function<Result<>()>& attempt
 
 bool Supervisor::is_exited_etcd_member(const Node& node) {
   return is_restart_ && node.role == Role::kControl && children_.contains(node.name) &&
-         plan_.get_addresses(Role::kControl).size() > 1 && !find_pid(node);
+         plan_.select_cell(node.cell_id).get_addresses(Role::kControl).size() > 1 &&
+         !find_pid(node);
 }
 
 Result<> Supervisor::prepare_directories() const {

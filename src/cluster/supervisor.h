@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "cluster/plan.h"
 
@@ -88,10 +89,15 @@ class Supervisor {
     bool is_running = true;
   };
 
-  Result<> start_in_stages(const std::optional<std::string>& map_signer);
-  Result<> restart_nodes(const std::optional<std::string>& map_signer);
+  Result<> start_in_stages();
+  Result<> restart_nodes();
   Result<> finish_start(const std::vector<const Node*>& nodes);
-  Result<> publish_map(const std::string& map_signer);
+  // Runs `action` for each cell that is not in `finished_ids`, and adds those where it succeeds.
+  Result<> run_once_per_cell(std::set<CellId>& finished_ids,
+                             Result<> (Supervisor::*action)(CellId));
+  Result<> publish_maps();
+  Result<> publish_map(CellId cell_id);
+  Result<> stop_drained_cell_nodes(CellId cell_id);
   // Starts the host's nodes of `roles` that were never started, and returns them.
   Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
   Result<> start_roles_and_wait(std::initializer_list<Role> roles);
@@ -106,8 +112,8 @@ class Supervisor {
 
   Plan plan_;
   SupervisorOptions options_;
-  bool has_published_map_ = false;
-  bool has_read_deactivations_ = false;
+  std::set<CellId> published_cell_ids_;
+  std::set<CellId> drain_checked_cell_ids_;
   bool has_reported_lost_map_ = false;
   bool is_restart_ = false;                // The host's nodes have run before.
   std::map<std::string, Child> children_;  // By node name.

@@ -35,7 +35,8 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
       config_(config),
       prefix_(KeyLayout{config.control.prefix}.get_shared_prefix()),
       tls_context_(std::move(tls_context)),
-      replica_(config.name, config.control.admin_public_key),
+      replica_(config.name, config.control.admin_public_key,
+               CellId{tls_context_->get_certificate_info().cell_id}),
       repairer_(client, mirror) {
   if (!config.state_directory.empty()) {
     const auto values = load_records(files.get_path(kRecordFileName), replica_.get_records());

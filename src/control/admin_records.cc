@@ -15,11 +15,17 @@ std::uint64_t make_record_id(std::string_view name, std::string_view value) {
 
 }  // namespace
 
+std::string make_store_list_name(CellId cell_id) {
+  if (cell_id == CellId{}) return std::string(kStoreListPrefix);
+  return fmt::format("{}/{}", kStoreListPrefix, static_cast<int>(cell_id));
+}
+
 Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view value) {
   // An exclusion cannot be undone, so an unverified one never counts.
   const bool is_exclusion = name.starts_with(kExclusionPrefix) && verifier_.requires_signatures();
   const bool has_revocations = name.empty() || name.starts_with(kLegacyRevocationPrefix);
-  if (!is_exclusion && !has_revocations && name != kStoreListName && name != kRevocationVersionName)
+  const bool is_store_list = name.starts_with(kStoreListPrefix);
+  if (!is_exclusion && !has_revocations && !is_store_list && name != kRevocationVersionName)
     return false;
   const std::uint64_t id = make_record_id(name, value);
   if (records_.contains(id)) return false;
@@ -31,11 +37,11 @@ Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view v
     excluded_names_.emplace(name.substr(kExclusionPrefix.size()));
     return add_record(id, {std::string(name)}, value);
   }
-  if (name == kStoreListName) {
+  if (is_store_list) {
     Result<StoreList> list = decode_store_list_record(*object);
     if (!list) return list.error();
     if (!add_record(id, {std::string(name), list->version}, value)) return false;
-    store_list_ = *std::move(list);
+    if (name == store_list_name_) store_list_ = *std::move(list);
     return true;
   }
   const Result<RevocationRecord> record = decode_revocation_record(*object);

@@ -5,6 +5,7 @@
 
 #include "control/records.h"
 #include "control/value_file.h"
+#include "protocol/cell_map.h"
 #include "protocol/revocation_batch.h"
 
 namespace sigedge::control {
@@ -12,7 +13,10 @@ namespace sigedge::control {
 // A record's name is its etcd key without the shared prefix. A revocation batch is not in etcd, and
 // has an empty name.
 inline constexpr std::string_view kExclusionPrefix = "exclusion/";  // Then a node's name.
-inline constexpr std::string_view kStoreListName = "stores";
+// Every cell has every cell's list of stores, so that the digests of their records can be equal.
+inline constexpr std::string_view kStoreListPrefix = "stores";
+// Returns "stores" for cell 0, and "stores/ID" for the others.
+std::string make_store_list_name(CellId cell_id);
 // The version of the latest revocation, and how many buckets had a batch then. Neither decreases,
 // so they reveal a loss on every disk.
 inline constexpr std::string_view kRevocationVersionName = "revocation-version";
@@ -30,8 +34,8 @@ class AdminRecords {
     std::shared_ptr<const RevocationBatch> batch;  // Null unless it has revocations.
   };
 
-  explicit AdminRecords(const std::optional<PublicKey>& admin_public_key)
-      : verifier_{admin_public_key} {}
+  explicit AdminRecords(const std::optional<PublicKey>& admin_public_key, CellId cell_id = {})
+      : verifier_{admin_public_key}, store_list_name_(make_store_list_name(cell_id)) {}
 
   // Returns whether `value` was new. A `name` of an unknown kind is skipped.
   Result<bool> merge_value(std::string_view name, std::string_view value);
@@ -58,6 +62,8 @@ class AdminRecords {
     return std::ranges::count_if(revocations_.buckets, std::not_fn(&Revocations::Bucket::empty));
   }
   [[nodiscard]] const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
+  // These two are those of `cell_id`.
+  [[nodiscard]] const std::string& get_store_list_name() const { return store_list_name_; }
   [[nodiscard]] const std::optional<StoreList>& get_store_list() const { return store_list_; }
 
  private:
@@ -67,6 +73,7 @@ class AdminRecords {
   void remove_record(std::uint64_t id);
 
   ValueVerifier verifier_;
+  std::string store_list_name_;
   std::map<std::uint64_t, Record> records_;
   NamedValues values_;
   std::uint64_t id_sum_ = 0;

@@ -34,12 +34,12 @@ std::uint32_t convert_to_seconds(ClusterTime time) {
 
 struct ControlAdmin::State {
   State(const service::ControlConfig& config, std::shared_ptr<net::TlsContext> tls_context,
-        AdminFiles admin_files)
+        AdminFiles admin_files, CellId cell_id)
       : keys{config.prefix},
         files(std::move(admin_files)),
         shared_tls_context(tls_context),
         verifier{config.admin_public_key, tls_context},
-        replica("", config.admin_public_key),
+        replica("", config.admin_public_key, cell_id),
         etcd(loop, config.endpoints, std::move(tls_context)) {}
 
   // Calls start_operation(callback), and returns the argument of `callback`.
@@ -134,14 +134,14 @@ struct ControlAdmin::State {
   }
 
   Result<> read_store_list() {
-    const Result<KeyValue> entry = read_entry(keys.get_shared_prefix().append(kStoreListName));
+    const std::string& name = records.get_store_list_name();
+    const Result<KeyValue> entry = read_entry(keys.get_shared_prefix() + name);
     if (!entry) return entry.error();
-    std::ignore = records.merge_value(kStoreListName, entry->value);
+    std::ignore = records.merge_value(name, entry->value);
     if (files.record_path.empty()) return {};
     auto values = read_value_file(files.record_path);
     if (!values) return values.error();
-    if (*values)
-      std::ignore = records.merge_value(kStoreListName, (**values)[std::string(kStoreListName)]);
+    if (*values) std::ignore = records.merge_value(name, (**values)[name]);
     return {};
   }
 
@@ -272,8 +272,8 @@ struct ControlAdmin::State {
 
 ControlAdmin::ControlAdmin(const service::ControlConfig& config,
                            std::shared_ptr<net::TlsContext> tls_context, AdminFiles files,
-                           std::vector<RecordPeer> nodes)
-    : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {
+                           std::vector<RecordPeer> nodes, CellId cell_id)
+    : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files), cell_id)) {
   state_->nodes = std::move(nodes);
 }
 
@@ -404,10 +404,11 @@ Result<> ControlAdmin::write_partition_map(const PartitionMap& map,
       return make_error("cannot sign partition map {}: the store list has version {}", map.version,
                         known->version);
     }
+    const std::string& name = state_->records.get_store_list_name();
     const Result<std::string> store_list =
-        state_->sign_value(kStoreListName, encode_store_list_record({map.version, map.nodes}));
+        state_->sign_value(name, encode_store_list_record({map.version, map.nodes}));
     if (!store_list) return store_list.error();
-    write.other_entries = {{state_->keys.get_shared_prefix().append(kStoreListName), *store_list}};
+    write.other_entries = {{state_->keys.get_shared_prefix() + name, *store_list}};
     const Result<> swapped = swap_map();
     return swapped ? state_->read_store_list() : swapped;
   });

@@ -31,7 +31,7 @@ class ControlAdmin {
  public:
   // It exchanges the administrator's records with the admin ports of `nodes`.
   ControlAdmin(const service::ControlConfig& config, std::shared_ptr<net::TlsContext> tls_context,
-               AdminFiles files = {}, std::vector<RecordPeer> nodes = {});
+               AdminFiles files = {}, std::vector<RecordPeer> nodes = {}, CellId cell_id = {});
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 

@@ -21,9 +21,10 @@ std::string_view get_failure_domain(const StoreNode& store, const std::vector<St
   return zones.size() >= kReplicaCount ? store.zone : store.name;
 }
 
-RecordReplica::RecordReplica(std::string name, const std::optional<PublicKey>& admin_public_key)
+RecordReplica::RecordReplica(std::string name, const std::optional<PublicKey>& admin_public_key,
+                             CellId cell_id)
     : name_(std::move(name)),
-      records_(admin_public_key),
+      records_(admin_public_key, cell_id),
       next_id_(std::hash<std::string>()(name_)) {}
 
 Bytes RecordReplica::make_message(bool lists_ids, const std::vector<std::uint64_t>* peer_ids) {

@@ -40,7 +40,8 @@ class RecordReplica {
   // etcd names the latest revocation, unless that was made without it.
   enum class EtcdState : std::uint8_t { kAwaited, kSilent, kRead };
 
-  RecordReplica(std::string name, const std::optional<PublicKey>& admin_public_key);
+  RecordReplica(std::string name, const std::optional<PublicKey>& admin_public_key,
+                CellId cell_id = {});
 
   [[nodiscard]] AdminRecords& get_records() { return records_; }
   [[nodiscard]] const AdminRecords& get_records() const { return records_; }

@@ -48,6 +48,11 @@ class KeyRing {
   static Result<KeyRing> create_from_purpose_keys(std::span<const PurposeKeys> keys,
                                                   KeyId active_key_id, KeyId highest_key_id = 0);
 
+  // Accepts the keys of `other` too, whose IDs must be those of another cell.
+  void add_guest_keys(const KeyRing& other) {
+    entries_.insert(entries_.end(), other.entries_.begin(), other.entries_.end());
+  }
+
   [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
   [[nodiscard]] std::vector<KeyId> get_key_ids() const;
   // Includes the keys that have been retired or removed.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "base/bytes.h"
 #include "base/phone_uri.h"
@@ -69,8 +70,13 @@ std::optional<NodeRole> parse_node_role(std::string_view text) {
   return static_cast<NodeRole>(name - kRoleNames.begin());
 }
 
-std::string make_node_uri(NodeRole role, std::string_view name) {
-  return fmt::format("{}{}/{}", kNodeUriPrefix, to_string(role), name);
+std::string make_node_uri_host(NodeRole role, std::uint8_t cell_id) {
+  if (cell_id == 0) return std::string(to_string(role));
+  return fmt::format("{}.cell-{}", to_string(role), cell_id);
+}
+
+std::string make_node_uri(NodeRole role, std::string_view name, std::uint8_t cell_id) {
+  return fmt::format("{}{}/{}", kNodeUriPrefix, make_node_uri_host(role, cell_id), name);
 }
 
 Result<std::string> parse_serial_number(std::string_view text) {
@@ -122,8 +128,11 @@ Result<CertificateInfo> read_certificate_info(const X509& certificate) {
   if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
     const std::string_view path = std::string_view{*uri}.substr(std::strlen(kNodeUriPrefix));
     const std::size_t slash_index = path.find('/');
-    info.role = parse_node_role(path.substr(0, slash_index));
-    if (!info.role || slash_index == std::string_view::npos) {
+    const std::string_view host = path.substr(0, slash_index);
+    info.role = parse_node_role(host.substr(0, host.find('.')));
+    std::from_chars(host.data() + (host.find('-') + 1), host.data() + host.size(), info.cell_id);
+    if (!info.role || slash_index == std::string_view::npos ||
+        host != make_node_uri_host(*info.role, info.cell_id)) {
       return make_error(
           "certificate URI is \"{}\", expected sigedge://ROLE/NAME with the role proxy, store, "
           "gateway, listener, control or admin",

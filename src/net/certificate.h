@@ -3,6 +3,9 @@
 // A node certificate has the URI subject alternative name (SAN) sigedge://ROLE/NAME; a proxy's also
 // has the service name as a DNS SAN. Any other certificate is a phone's. A phone's identity is its
 // first sip:, sips: or tel: URI SAN, or else its common name.
+//
+// Outside cell 0, the URI is sigedge://ROLE.cell-ID/NAME. The cell is part of the URI's host, so
+// that a name constraint can select it.
 #pragma once
 
 #include <cstdint>
@@ -25,15 +28,18 @@ using sigedge::to_string;
 // Returns "proxy", "store", "gateway", "control", "admin" or "listener".
 std::string_view to_string(NodeRole role);
 std::optional<NodeRole> parse_node_role(std::string_view text);
-// Returns "sigedge://ROLE/NAME".
-std::string make_node_uri(NodeRole role, std::string_view name);
+// Returns "ROLE", or "ROLE.cell-ID" outside cell 0.
+std::string make_node_uri_host(NodeRole role, std::uint8_t cell_id);
+// Returns "sigedge://HOST/NAME".
+std::string make_node_uri(NodeRole role, std::string_view name, std::uint8_t cell_id = 0);
 
 struct CertificateInfo {
   std::optional<NodeRole> role;  // Empty for a phone.
   std::string identity;          // A node's name or a phone's identity. No control characters.
   std::vector<std::string> dns_names;
-  ClusterTime not_after;  // Unix time.
-  std::string serial;     // Upper-case hexadecimal without leading zeros.
+  std::uint8_t cell_id = 0;  // Of a node. An administrator belongs to every cell.
+  ClusterTime not_after;     // Unix time.
+  std::string serial;        // Upper-case hexadecimal without leading zeros.
   // For a verified peer: the CertificateId of it and of each intermediate.
   std::vector<std::uint64_t> chain_ids;
 };

@@ -59,7 +59,8 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
                                       .peer_name = options.peer_name,
                                       .alpn = options.alpn,
                                       .fallback_alpns = options.fallback_alpns,
-                                      .extra_roles_by_alpn = options.extra_roles_by_alpn});
+                                      .extra_roles_by_alpn = options.extra_roles_by_alpn,
+                                      .cross_cell_alpns = options.cross_cell_alpns});
     write_session_output();
   }
 

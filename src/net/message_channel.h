@@ -27,7 +27,8 @@ struct ChannelOptions {
   // Older versions, in order of preference. The server's order decides; see get_alpn().
   std::vector<std::string> fallback_alpns;
   std::multimap<std::string, NodeRole, std::less<>>
-      extra_roles_by_alpn;  // As in TlsSessionOptions.
+      extra_roles_by_alpn;                    // As in TlsSessionOptions.
+  std::vector<std::string> cross_cell_alpns;  // As in TlsSessionOptions.
   std::size_t max_message_size = std::size_t{4} << 20;
   std::size_t max_queued_bytes = std::size_t{16} << 20;
   Duration connect_timeout = 1s;    // For TCP.

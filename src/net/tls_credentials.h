@@ -49,10 +49,11 @@ void install_session_callbacks(SSL_CTX& native_context);
 // Verifies the chain in `store` and the role of its holder. `not_after` is the chain's earliest.
 Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options);
 
-// As verify_peer(), outside a handshake. Also rejects an excluded node.
+// As verify_peer(), outside a handshake. Also rejects an excluded node, and one of another cell
+// unless `options` allows that for `alpn`.
 Result<CertificateInfo> verify_chain(const TlsContext::Credentials& credentials, X509* leaf,
                                      STACK_OF(X509) * intermediates,
-                                     const TlsSessionOptions& options);
+                                     const TlsSessionOptions& options, std::string_view alpn = {});
 
 // Returns an empty string if `alert` is not about the local certificate.
 std::string_view describe_certificate_alert(int alert);

@@ -38,6 +38,18 @@ Result<> check_peer_role(const CertificateInfo& peer, const std::vector<NodeRole
                     roles.empty() ? "phone" : expected);
 }
 
+Result<> check_peer_cell(const CertificateInfo& local, const CertificateInfo& peer,
+                         bool is_cross_cell_protocol) {
+  const auto has_cell = [](const CertificateInfo& holder) {
+    return holder.role && holder.role != NodeRole::kAdmin;
+  };
+  if (!has_cell(local) || !has_cell(peer) || local.cell_id == peer.cell_id ||
+      (is_cross_cell_protocol && local.role == peer.role))
+    return {};
+  return make_error("cell of \"{}\" is {}, expected {}", peer.identity, peer.cell_id,
+                    local.cell_id);
+}
+
 Error describe_chain_error(int error_code, const TlsSessionOptions& options) {
   const char* const cause = X509_verify_cert_error_string(error_code);
   switch (error_code) {
@@ -66,19 +78,24 @@ int accept_future_certificate(int is_valid, X509_STORE_CTX* store) {
 
 Result<CertificateInfo> verify_unexcluded_peer(const TlsContext::Credentials& credentials,
                                                X509_STORE_CTX* store,
-                                               const TlsSessionOptions& options) {
+                                               const TlsSessionOptions& options,
+                                               std::string_view alpn) {
   if (credentials.certificate_info.role && !options.peer_roles.empty()) {
     X509_STORE_CTX_set_verify_cb(store, accept_future_certificate);
   }
   Result<CertificateInfo> peer = verify_peer(store, options);
   if (!peer) return peer;
-  const Result<> result = credentials.check_exclusion(*peer);
+  Result<> result = credentials.check_exclusion(*peer);
+  if (result) {
+    result = check_peer_cell(credentials.certificate_info, *peer,
+                             std::ranges::count(options.cross_cell_alpns, alpn) != 0);
+  }
   return result ? peer : result.error();
 }
 
-int record_peer_certificate(SessionData& session, X509_STORE_CTX* store) {
+int record_peer_certificate(SessionData& session, X509_STORE_CTX* store, std::string_view alpn) {
   Result<CertificateInfo> peer =
-      verify_unexcluded_peer(*session.credentials, store, session.options);
+      verify_unexcluded_peer(*session.credentials, store, session.options, alpn);
   if (peer) {
     session.peer = *std::move(peer);
     return 1;
@@ -90,12 +107,19 @@ int record_peer_certificate(SessionData& session, X509_STORE_CTX* store) {
   return 0;
 }
 
+std::string_view get_selected_alpn(const SSL* ssl) {
+  const unsigned char* alpn = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl, &alpn, &size);
+  return to_string_view({alpn, size});
+}
+
 int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   const auto* const ssl =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   SessionData& session = get_session_data(SSL_get_rbio(ssl));
   try {
-    return record_peer_certificate(session, store);
+    return record_peer_certificate(session, store, get_selected_alpn(ssl));
   } catch (...) {
     // Unwinding through OpenSSL would leak its objects.
     session.verification_exception = std::current_exception();
@@ -110,13 +134,6 @@ std::string encode_alpn_list(const TlsSessionOptions& options) {
     list += static_cast<char>(alpn.size()) + alpn;
   }
   return list;
-}
-
-std::string_view get_selected_alpn(const SSL* ssl) {
-  const unsigned char* alpn = nullptr;
-  unsigned size = 0;
-  SSL_get0_alpn_selected(ssl, &alpn, &size);
-  return to_string_view({alpn, size});
 }
 
 int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
@@ -187,7 +204,7 @@ Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptio
 
 Result<CertificateInfo> verify_chain(const TlsContext::Credentials& credentials, X509* leaf,
                                      STACK_OF(X509) * intermediates,
-                                     const TlsSessionOptions& options) {
+                                     const TlsSessionOptions& options, std::string_view alpn) {
   SSL_CTX* const context = credentials.native_context.get();
   const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> store(X509_STORE_CTX_new());
   SIGEDGE_CHECK(
@@ -195,7 +212,7 @@ Result<CertificateInfo> verify_chain(const TlsContext::Credentials& credentials,
   X509_VERIFY_PARAM* const parameters = X509_STORE_CTX_get0_param(store.get());
   SIGEDGE_CHECK(X509_VERIFY_PARAM_set1(parameters, SSL_CTX_get0_param(context)) == 1);
   X509_VERIFY_PARAM_set_auth_level(parameters, SSL_CTX_get_security_level(context));
-  Result<CertificateInfo> peer = verify_unexcluded_peer(credentials, store.get(), options);
+  Result<CertificateInfo> peer = verify_unexcluded_peer(credentials, store.get(), options, alpn);
   ERR_clear_error();
   return peer;
 }
@@ -365,8 +382,9 @@ Result<> TlsSession::verify_peer_again(const TlsContext& context, ClusterTime no
   auto credentials = context.get_credentials();
   if (credentials->authority_digest != data.credentials->authority_digest) {
     const SSL* const ssl = state_->ssl.get();
-    const Result<CertificateInfo> peer = verify_chain(*credentials, SSL_get0_peer_certificate(ssl),
-                                                      SSL_get_peer_cert_chain(ssl), data.options);
+    const Result<CertificateInfo> peer =
+        verify_chain(*credentials, SSL_get0_peer_certificate(ssl), SSL_get_peer_cert_chain(ssl),
+                     data.options, get_selected_alpn(ssl));
     if (!peer) return peer.error();
     data.peer.not_after = peer->not_after;
   }

@@ -28,6 +28,8 @@ struct TlsSessionOptions {
   std::vector<std::string> anonymous_alpns;
   // Servers only. Roles that are accepted, besides `peer_roles`, for one ALPN protocol.
   std::multimap<std::string, NodeRole, std::less<>> extra_roles_by_alpn;
+  // The protocols on which the peer may be a node of another cell, if it has the local node's role.
+  std::vector<std::string> cross_cell_alpns;
   // If not empty, a DNS name or IP address that the peer's certificate must have.
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.

@@ -193,11 +193,15 @@ Result<> write_key_ring_file(const std::string& path, const KeyRingFile& content
   const Result<KeyRing> ring = KeyRing::create(contents.keys, contents.active_key_id);
   if (!ring) return make_error("cannot write {}: {}", path, ring.error().message);
   using enum net::NodeRole;
+  const CellId cell_id = get_key_cell(contents.active_key_id);
+  const bool is_later_cell =
+      cell_id != CellId{} && path.ends_with(make_key_ring_file_name(cell_id));
   // A change reaches the administrator's file last, so that an interrupted one can be repeated.
   const auto roles = if_exists == net::IfExists::kReplace
                          ? std::array{kProxy, kGateway, kListener, kAdmin}
                          : std::array{kAdmin, kProxy, kGateway, kListener};
   for (const net::NodeRole role : roles) {
+    if (role == kGateway && is_later_cell) continue;
     Result<> written =
         net::write_file_atomically(role == kAdmin ? path : get_role_key_ring_path(path, role),
                                    format_key_ring(contents, *ring, role), 0600,
@@ -205,6 +209,11 @@ Result<> write_key_ring_file(const std::string& path, const KeyRingFile& content
     if (!written) return written;
   }
   return {};
+}
+
+std::string make_key_ring_file_name(CellId cell_id) {
+  if (cell_id == CellId{}) return "cluster-keys.toml";
+  return fmt::format("cell-{}-keys.toml", static_cast<int>(cell_id));
 }
 
 std::string get_role_key_ring_path(const std::string& path, net::NodeRole role) {

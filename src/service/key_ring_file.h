@@ -23,6 +23,7 @@
 #include "crypto/key_ring.h"
 #include "net/certificate.h"
 #include "net/file.h"
+#include "protocol/cell_map.h"
 
 namespace sigedge::service {
 
@@ -63,6 +64,9 @@ Result<KeyRingFile> read_key_ring_file(const std::string& path);
 Result<> write_key_ring_file(const std::string& path, const KeyRingFile& contents,
                              net::IfExists if_exists);
 
+// Returns "cluster-keys.toml" for cell 0, whose ring also has the keys of every cell's SIP tokens,
+// and "cell-ID-keys.toml" for the others.
+std::string make_key_ring_file_name(CellId cell_id);
 std::string get_role_key_ring_path(const std::string& path, net::NodeRole role);
 
 // Accepts either kind of file, and keeps only the keys of `role`.

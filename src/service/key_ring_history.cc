@@ -9,12 +9,16 @@
 namespace sigedge::service {
 namespace {
 
-std::string get_history_path(const NodeConfig& config) {
-  return std::filesystem::path(config.state_directory) / "key-fingerprints.toml";
+// Each cell's ring has its own history.
+std::string get_history_path(const NodeConfig& config, const KeyRing& ring) {
+  const int cell_id = static_cast<int>(get_key_cell(ring.get_active_key_id()));
+  return std::filesystem::path(config.state_directory) /
+         (cell_id == 0 ? "key-fingerprints.toml"
+                       : fmt::format("key-fingerprints-{}.toml", cell_id));
 }
 
-std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
-  const std::string path = get_history_path(config);
+std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config, const KeyRing& ring) {
+  const std::string path = get_history_path(config, ring);
   if (std::error_code error;
       config.state_directory.empty() || !std::filesystem::exists(path, error))
     return std::nullopt;
@@ -76,16 +80,16 @@ Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRingSumma
 }
 
 Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
-  const std::optional<KeyRingSummary> saved = read_saved_summary(config);
+  const std::optional<KeyRingSummary> saved = read_saved_summary(config, ring);
   const Result<> checked = saved ? check_replacement_key_ring(config, *saved, ring) : Result<>();
   if (checked) return {};
   return make_error("{}; if that ring is lost, or this one is the current ring, delete {}",
-                    checked.error().message, get_history_path(config));
+                    checked.error().message, get_history_path(config, ring));
 }
 
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   KeyRingSummary summary = summarize_key_ring(config, ring);
-  const std::optional<KeyRingSummary> saved = read_saved_summary(config);
+  const std::optional<KeyRingSummary> saved = read_saved_summary(config, ring);
   summary.removed_fingerprints = read_removed_fingerprints(config.key_ring_path);
   if (saved) {
     summary.removed_fingerprints.insert(saved->removed_fingerprints.begin(),
@@ -107,8 +111,8 @@ void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
     text += fmt::format("\n[[key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
   for (const auto& [key_id, fingerprint] : summary.removed_fingerprints)
     text += fmt::format("\n[[removed_key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
-  const Result<> written =
-      net::write_file_atomically(get_history_path(config), text, 0600, net::IfExists::kReplace);
+  const Result<> written = net::write_file_atomically(get_history_path(config, ring), text, 0600,
+                                                      net::IfExists::kReplace);
   if (!written) log_error("cannot save key fingerprints", {{"error", written.error()}});
 }
 

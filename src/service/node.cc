@@ -9,7 +9,6 @@
 #include "net/socket.h"
 #include "service/descriptor_guard.h"
 #include "service/key_ring_file.h"
-#include "service/key_ring_history.h"
 #include "service/node_credentials.h"
 #include "service/process_metrics.h"
 #include "service/state_directory.h"
@@ -70,24 +69,17 @@ struct Node::State {
       return make_error("{}: cell \"{}\" has ID {}, expected {} as before", config.cell_map_path,
                         config.cell_name, static_cast<int>(id), static_cast<int>(cell_id));
     }
-    Result<std::shared_ptr<const KeyRing>> key_ring = std::shared_ptr<const KeyRing>();
-    if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
-    if (!key_ring) return key_ring.error();
-    if (loaded_key_ring) {
-      Result<> checked = check_replacement_key_ring(
-          config, summarize_key_ring(config, *loaded_key_ring), **key_ring);
-      if (checked) checked = check_key_ring_history(config, **key_ring);
-      if (!checked) return checked.error();
-    }
+    const auto key_rings = NodeKeyRings::load(config, **cell_map, credentials.key_rings);
+    if (!key_rings) return key_rings.error();
     net::TlsContext& tls_context = *credentials.tls_context;
     const Result<> reloaded = tls_context.reload([&](const net::TlsContext& candidate) {
       const Result<> checked = check_replacement_certificate(config, tls_context, candidate);
       return checked ? reload_hooks.load_files() : checked;
     });
     if (!reloaded) return reloaded.error();
-    loaded_key_ring = *key_ring;
-    if (loaded_key_ring) save_key_ring_history(config, *loaded_key_ring);
-    return NodeCredentials{.key_ring = *key_ring, .cell_map = *cell_map};
+    credentials.key_rings = *key_rings;
+    key_rings->save_history();
+    return NodeCredentials{.key_ring = key_rings->merge_rings(), .cell_map = *cell_map};
   }
 
   void finish_reload(const Result<NodeCredentials>& loaded) {
@@ -129,8 +121,7 @@ struct Node::State {
   }
 
   NodeConfig config;
-  NodeCredentials credentials;
-  std::shared_ptr<const KeyRing> loaded_key_ring = credentials.key_ring;  // For load_files().
+  NodeCredentials credentials;  // Only load_files() uses its `key_rings`.
   const CellId cell_id = credentials.cell_map->get_local_cell().id;
   MetricsRegistry metrics;
   Counter& reload_count = metrics.add_counter("sigedge_reloads_total", "SIGHUP signals handled.");
@@ -163,7 +154,7 @@ Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
   Result<net::FileDescriptor> socket = net::listen_tcp_socket(config.admin_address);
   if (!socket) return make_error("admin_address: {}", socket.error().message);
   create_state_directory(config);
-  if (credentials->key_ring) save_key_ring_history(config, *credentials->key_ring);
+  credentials->key_rings.save_history();
   return std::unique_ptr<Node>(
       new Node(std::make_unique<State>(config, *std::move(credentials), *std::move(socket))));
 }

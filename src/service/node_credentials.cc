@@ -3,8 +3,6 @@
 #include "net/clock.h"
 #include "net/own_certificate.h"
 #include "service/cell_map_file.h"
-#include "service/key_ring_file.h"
-#include "service/key_ring_history.h"
 #include "service/secret_file.h"
 #include "service/state_directory.h"
 
@@ -34,6 +32,10 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
   const net::CertificateInfo certificate = candidate.get_certificate_info();
   if (Result<> checked = check_node_certificate(config, certificate); !checked) return checked;
   const net::CertificateInfo loaded = current.get_certificate_info();
+  if (certificate.cell_id != loaded.cell_id) {
+    return make_error("cannot load {}: certificate is for cell {}, expected cell {}",
+                      config.tls.certificate, certificate.cell_id, loaded.cell_id);
+  }
   // A plan from a backup can repeat a serial number.
   const bool is_unchanged =
       certificate.serial == loaded.serial && certificate.not_after == loaded.not_after;
@@ -61,13 +63,17 @@ Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   if (const Result<> checked = check_state_directory(config); !checked) return checked.error();
   const auto cell_map = load_cell_map(config);
   if (!cell_map) return cell_map.error();
-  if (config.key_ring_path.empty()) return NodeCredentials{*tls_context, nullptr, *cell_map};
-
-  const auto key_ring = load_key_ring(config.key_ring_path, config.role);
-  if (!key_ring) return key_ring.error();
-  if (const Result<> checked = check_key_ring_history(config, **key_ring); !checked)
-    return checked.error();
-  return NodeCredentials{*tls_context, *key_ring, *cell_map};
+  const int cell_id = static_cast<int>((*cell_map)->get_local_cell().id);
+  if (const int certified_id = (*tls_context)->get_certificate_info().cell_id;
+      certified_id != cell_id) {
+    return make_error(
+        "cannot load {}: certificate is for cell {}, expected cell {} (the URI SAN {})",
+        config.tls.certificate, certified_id, cell_id,
+        net::make_node_uri(config.role, config.name, cell_id));
+  }
+  const auto key_rings = NodeKeyRings::load(config, **cell_map, /*previous=*/{});
+  if (!key_rings) return key_rings.error();
+  return NodeCredentials{*tls_context, key_rings->merge_rings(), *cell_map, *key_rings};
 }
 
 }  // namespace sigedge::service

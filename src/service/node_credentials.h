@@ -2,7 +2,7 @@
 
 #include "crypto/key_ring.h"
 #include "protocol/cell_map.h"
-#include "service/node_config.h"
+#include "service/node_key_rings.h"
 
 namespace sigedge::service {
 
@@ -10,6 +10,7 @@ struct NodeCredentials {
   std::shared_ptr<net::TlsContext> tls_context;
   std::shared_ptr<const KeyRing> key_ring;  // Null for a store.
   std::shared_ptr<const CellMap> cell_map;
+  NodeKeyRings key_rings;  // The sources of `key_ring`.
 };
 
 // Rejects a certificate that has expired or does not have `config.role` and `config.name`, or whose

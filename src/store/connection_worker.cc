@@ -27,7 +27,8 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
                .fallback_alpns = {kCopyAlpn, control::kRecordAlpn, control::kLegacyFetchAlpn},
                .extra_roles_by_alpn = {{control::kRecordAlpn, net::NodeRole::kGateway},
                                        {control::kRecordAlpn, net::NodeRole::kListener},
-                                       {control::kLegacyFetchAlpn, net::NodeRole::kGateway}}},
+                                       {control::kLegacyFetchAlpn, net::NodeRole::kGateway}},
+               .cross_cell_alpns = {kCopyAlpn, control::kRecordAlpn}},
       admin_records_(std::make_shared<control::RecordServer>(std::move(admin_records))),
       storage_(storage),
       snapshot_(snapshot),
@@ -62,12 +63,7 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   const auto on_open = [this, connection_id, &connection](const net::CertificateInfo& peer) {
     connection.role = peer.role;
     connection.peer_name = peer.identity;
-    const std::shared_ptr<const CellMap> cell_map = cell_map_.get_value();
-    connection.cell = cell_map->get_local_cell().id;
-    for (const Cell& cell : cell_map->get_cells()) {
-      if (std::ranges::count(cell.stores, peer.identity, &CellNode::name) > 0)
-        connection.cell = cell.id;
-    }
+    connection.cell = CellId{peer.cell_id};
     if (connection.channel->get_alpn() == kCopyAlpn)
       open_guest_connection(connection_id, connection);
   };

@@ -37,6 +37,7 @@ void StoreChannels::open_connection(const StoreNode& store) {
   };
   net::ChannelOptions options = make_store_channel_options(tls_context_, store);
   options.alpn = alpn_;
+  options.cross_cell_alpns = {kCopyAlpn};
   channels_.try_emplace(
       store.name, loop_, store.address, std::move(options),
       net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_failure},

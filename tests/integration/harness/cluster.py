@@ -18,7 +18,8 @@ class Cluster:
     Each of `flags` is an option of `sigedge cluster up`: proxies=3, stores=3, gateways=1,
     etcd_members=1, zones=3, proxy_workers=1, gateway_workers=1, spare_proxies=0, spare_stores=0,
     spare_gateways=0, core=Address(...), core_transport="tcp", cold_takeover=True,
-    keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True.
+    keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True, regions=3,
+    cells_per_region=2. A list repeats its option: cell_core=["1=HOST:PORT", "2=HOST:PORT"].
     A worker count of False selects the product's default, which depends on the machine.
     With host="NAME", it runs that host's share of the plan that is already in `directory`.
     `overrides` sets configuration keys by role or node: {"proxy:1.log_level": "debug"}.
@@ -46,12 +47,16 @@ class Cluster:
         else:
             core = flags.setdefault("core", ports.allocate_address(self._host))
             flags = {"proxy_workers": 1, "store_workers": 2, "gateway_workers": 1, **flags}
-            flags["base_port"] = ports.allocate_base_port(self._host)
+            cell_count = int(str(flags.get("regions", 1)))
+            cell_count *= int(str(flags.get("cells_per_region", 1)))
+            flags["base_port"] = ports.allocate_base_port(self._host, cell_count)
         self.core_address = Address.parse(str(core))
         command: list[object] = [executable, "cluster", "up", "--dir", directory]
         for name, value in flags.items():
-            if value is not False:
-                command.append(f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}")
+            option = f"--{name.replace('_', '-')}"
+            for item in value if isinstance(value, list) else [value]:
+                if item is not False:
+                    command.append(option if item is True else f"{option}={item}")
         for key, value in (overrides or {}).items():
             command += ["--set", f"{key}={json.dumps(value)}"]
         directory.mkdir(parents=True, exist_ok=True)
@@ -99,6 +104,13 @@ class Cluster:
 
     def get_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role == role]
+
+    def get_cell_nodes(self, cell_id: int, role: str | None = None) -> list[Node]:
+        """Return a cell's nodes of `role`, or all of them."""
+        return [
+            node for node in self.nodes.values()
+            if node.cell_id == cell_id and node.role != "agent" and role in (None, node.role)
+        ]
 
     @property
     def proxies(self) -> list[Node]:

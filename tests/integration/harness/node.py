@@ -20,6 +20,8 @@ class Node:
     def __init__(self, entry: dict[str, Any], log_directory: Path) -> None:
         self.name: str = entry["name"]
         self.role: str = entry["role"]
+        self.cell_id: int = entry.get("cell_id", 0)
+        self.region: str | None = entry.get("region")
         self.address = Address.parse(entry["address"])
         self.websocket_address = Address.parse(entry.get("websocket_address", entry["address"]))
         self.admin_address = Address.parse(entry["admin_address"])

@@ -53,13 +53,13 @@ class PortAllocator:
                 return Address(host, first_port)
         raise OSError(f"cannot find {port_count} free ports on {host} below {port_limit}")
 
-    def allocate_base_port(self, host: str = "127.0.0.1") -> int:
+    def allocate_base_port(self, host: str = "127.0.0.1", cell_count: int = 1) -> int:
         """Return a value for --base-port.
 
         sigedge reserves the ports that it selects only until the selecting command exits. These
         stay reserved between `cluster plan` and `cluster up`, and while an added node restarts.
         """
-        return self.allocate_address(host, CLUSTER_PORT_COUNT).port
+        return self.allocate_address(host, cell_count * CLUSTER_PORT_COUNT).port
 
     def close(self) -> None:
         self._reservations.close()

@@ -68,12 +68,12 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   const auto check_map = [&](const PartitionMap& map) {
     return records_.get_store_list()->check_map(map);
   };
-  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({1, initial.nodes})),
+  ASSERT_THAT(merge_signed(make_store_list_name({}), encode_store_list_record({1, initial.nodes})),
               Succeeds());
   EXPECT_THAT(check_map(draining), FailsWith("changes b"));
   EXPECT_THAT(check_map(drained), FailsWith("removes b"));
 
-  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({2, draining.nodes})),
+  ASSERT_THAT(merge_signed(make_store_list_name({}), encode_store_list_record({2, draining.nodes})),
               Succeeds());
   for (const PartitionMap& map : {initial, draining, drained})
     EXPECT_THAT(check_map(map), Succeeds());
