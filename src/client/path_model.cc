@@ -104,8 +104,13 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
       });
   // A round's later plans answer reports of timeouts that its first reply may have refuted. An
   // unprompted plan is that of a draining proxy.
-  return is_trusted && (reply != nullptr ? is_validated && needs_plan_
-                                         : find_frame<RoutesFrame>(frames) != nullptr);
+  const bool has_plan =
+      is_trusted &&
+      (reply != nullptr ? is_validated && needs_plan_ : find_frame<RoutesFrame>(frames) != nullptr);
+  if (has_plan && find_frame<RoutePlanFrame>(frames) == nullptr) {
+    planless_proxy_id_ = route.entry.proxy_id;
+  }
+  return has_plan;
 }
 
 void PathModel::record_plan(const RoutePlanFrame* plan,
@@ -386,7 +391,8 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   std::ranges::stable_sort(indexes, {}, [&](std::uint8_t index) {
     const Path& path = routes_[index].path;
     return std::tuple(path.due == Priority::kPeriodic, path.state != State::kOpen,
-                      path.is_isolated(), -path.reply_age);
+                      path.is_isolated(), -path.reply_age,
+                      routes_[index].entry.proxy_id == planless_proxy_id_);
   });
   for (const std::uint8_t index : indexes) serve_route(context, routes_[index]);
   carrier_.send_due_probe(context, is_idle() && !search_.is_silent());

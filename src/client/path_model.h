@@ -121,6 +121,7 @@ class PathModel {
   std::uint8_t required_count_;
   std::uint8_t planned_count_ = required_count_;
   bool needs_plan_ = true;
+  ProxyId planless_proxy_id_{};  // The latest that was asked for a plan, and sent none.
   // From the latest plan.
   bool has_capacity_ = true;
   bool has_reply_capacity_ = true;

@@ -219,7 +219,8 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
 // Plans the listed proxies that are not lost, and lists those that the phone cannot reach last.
 void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const FrameList& frames,
                            FrameList& reply) {
-  const auto* report = has_planner ? find_frame<RouteReportFrame>(frames) : nullptr;
+  const auto* report =
+      has_planner && proxy.has_planner ? find_frame<RouteReportFrame>(frames) : nullptr;
   std::vector<int> indexes = proxy.planned_indexes.value_or(listed_indexes);
   if (report != nullptr) {
     latest_report = *report;

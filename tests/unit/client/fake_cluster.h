@@ -32,7 +32,8 @@ class FakeCluster : private ClientOutput {
     bool is_running = true;
     bool has_record = true;
     bool has_gateway = true;
-    bool is_lost = false;  // The others know that no gateway reaches it.
+    bool has_planner = true;  // As that of the cluster, for one proxy.
+    bool is_lost = false;     // The others know that no gateway reaches it.
     GatewayOfferFrame offer{false, {GatewayId{1}, GatewayId{2}}};
     std::optional<std::vector<int>> planned_indexes;  // Replaces the cluster's plan in its replies.
     Duration clock_error{};

@@ -210,5 +210,13 @@ TEST_F(RoutePlanTest, KeepsTwoRoutesAndOrdinaryDatagramsWithProxiesOfThePrevious
   EXPECT_LT(run_until([&] { return get_status().answering_route_count == 3; }), 32s);
 }
 
+TEST_F(RoutePlanTest, GetsAPlanAlthoughOnlyItsSecondRouteIsUpgraded) {
+  has_planner = false;
+  connect_until_end_of_round();
+  has_planner = true;
+  proxies[0].has_planner = false;
+  EXPECT_LT(run_until([&] { return get_status().answering_route_count == 3; }), 62s);
+}
+
 }  // namespace
 }  // namespace sigedge::client
