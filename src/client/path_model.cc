@@ -234,6 +234,7 @@ void PathModel::move_to_cell(MonotonicTime now, Route& route, Duration round_tri
   search_ = {};
   record_epoch(now, route.entry.epoch);
   cell_entry_id_ = route.entry.proxy_id;
+  cell_entry_deadline_ = now + timing::kMaxTakeoverDelay;
   needs_plan_ = route.is_planned = true;
   route.path = {.state = State::kOpening, .due = Priority::kNeeded};
   route.path.rtt.add_sample(round_trip);
@@ -298,6 +299,7 @@ bool PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
 }
 
 void PathModel::record_timeouts(MonotonicTime now) {
+  if (now >= cell_entry_deadline_) cell_entry_id_ = {};
   if (carrier_.record_timeout(now)) {
     revalidate_paths(routes_.find_route(carrier_.get_fallback_proxy()));
     // The connection that it has opened pays for its keepalive.
@@ -412,7 +414,6 @@ void PathModel::start_round(MonotonicTime now) {
   search_.record_round(now);
   carrier_.record_round();
   needs_plan_ = true;
-  cell_entry_id_ = {};
   routes_.remove_unused_routes();
   std::size_t keepalive_count = 0;
   for (const std::uint8_t index : rank_routes(routes_)) {
@@ -421,7 +422,7 @@ void PathModel::start_round(MonotonicTime now) {
       if (path.has_failed() && ++path.miss_count > kFailureRoundCount) path = {};
     } else if (++keepalive_count <= kRouteCount) {
       path.request_keepalive(Priority::kPeriodic);
-    } else {
+    } else if (!is_cell_entry(routes_[index])) {
       increment_count(path.timeout_count);  // It must not keep the flow from becoming silent.
     }
     // A proxy that has never replied deserves no second round.

@@ -132,6 +132,7 @@ class PathModel {
   // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
   MonotonicTime idle_since_ = kNoDeadline;
   MonotonicTime call_deadline_;
+  MonotonicTime cell_entry_deadline_;
   MonotonicTime round_deadline_ = kNoDeadline;
   MonotonicTime next_deadline_ = kNoDeadline;
 };

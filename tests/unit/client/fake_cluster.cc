@@ -4,12 +4,26 @@ namespace sigedge::client {
 
 FakeCluster::FakeCluster() {
   options.proxy_addresses.clear();
-  for (std::uint8_t number = 1; number <= 4; ++number) {
-    proxies.push_back({.id = to_min_proxy_id(ProxyTag{number}),
-                       .ipv4_address = {IpAddress::from_ipv4({192, 0, 2, number}), 7400},
-                       .ipv6_address = {{{0x20, 0x01, 0x0d, 0xb8, number}}, 7400},
-                       .epoch = {{number}}});
+  while (proxies.size() < 4) {
+    add_proxy();
     options.proxy_addresses.push_back(proxies.back().ipv4_address);
+  }
+}
+
+void FakeCluster::add_proxy() {
+  const auto number = static_cast<std::uint8_t>(proxies.size() + 1);
+  proxies.push_back({.id = to_min_proxy_id(ProxyTag{number}),
+                     .ipv4_address = {IpAddress::from_ipv4({192, 0, 2, number}), 7400},
+                     .ipv6_address = {{{0x20, 0x01, 0x0d, 0xb8, number}}, 7400},
+                     .epoch = {{number}}});
+}
+
+void FakeCluster::add_partner_cell() {
+  partner_indexes = {4, 5, 6};
+  while (proxies.size() < 7) {
+    add_proxy();
+    proxies.back().planned_indexes = partner_indexes;
+    proxies.back().offer = {false, {GatewayId{3}, GatewayId{4}}};
   }
 }
 
@@ -30,8 +44,8 @@ Duration FakeCluster::send_message(std::size_t size) {
   return run_until([&] { return acknowledged_number_ == number; }, kSendTimeout);
 }
 
-void FakeCluster::submit_message(std::size_t size) {
-  (void)client_.send_message(get_time(), Bytes(size));
+void FakeCluster::submit_message(Bytes message) {
+  (void)client_.send_message(get_time(), std::move(message));
   run_timers();
 }
 
@@ -96,7 +110,7 @@ RouteList FakeCluster::make_route_list(const std::vector<int>& indexes,
   RouteList routes{.digest = 1};
   for (const int index : indexes) {
     const Proxy& proxy = proxies[index];
-    routes.digest = 31 * routes.digest + index + 4 * proxy.epoch.bytes.back();
+    routes.digest = 31 * routes.digest + index + 8 * proxy.epoch.bytes.back();
     const bool is_ipv6 = is_dual_stack && ip_version == IpVersion::kIpv6;
     routes.entries.push_back(
         {proxy.id, is_ipv6 ? proxy.ipv6_address : proxy.ipv4_address, proxy.epoch});
@@ -239,6 +253,12 @@ void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const Frame
   const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->list_digest;
   const RouteList routes = make_route_list(indexes, ip_version);
   if (digest != 0 && digest != routes.digest) reply.emplace_back(RoutesFrame{routes});
+  if (!partner_indexes.empty() && report != nullptr) {
+    OtherCellFrame cell{.is_home = proxy.planned_indexes == partner_indexes};
+    for (const int index : cell.is_home ? listed_indexes : partner_indexes)
+      cell.proxies.push_back(proxies[index].ipv4_address);
+    reply.emplace_back(cell);
+  }
   if (find_frame<KeepalivePolicyFrame>(frames) != nullptr) {
     reply.emplace_back(KeepalivePolicyFrame{10s});
     reply.emplace_back(AlternateRoutesFrame{make_route_list(

@@ -49,6 +49,8 @@ class FakeCluster : private ClientOutput {
 
   FakeCluster();
 
+  // Adds three proxies that are not configured, and plan only each other.
+  void add_partner_cell();
   // Runs until no keepalive awaits its reply.
   void connect_phone();
   void run_for(Duration duration) { scheduler_.run_for(duration); }
@@ -56,7 +58,8 @@ class FakeCluster : private ClientOutput {
   Duration run_until(const std::function<bool()>& condition, Duration timeout = 5min);
   // Returns the time until the message was acknowledged.
   Duration send_message(std::size_t size = 500);
-  void submit_message(std::size_t size);
+  void submit_message(std::size_t size) { submit_message(Bytes(size)); }
+  void submit_message(Bytes message);
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
   void send_prompt(const Proxy& proxy);
   void notify_network_change();
@@ -77,6 +80,7 @@ class FakeCluster : private ClientOutput {
   ClientOptions options{.proxy_addresses = {{}}};
   std::deque<Proxy> proxies;
   std::vector<int> listed_indexes{0, 1, 2};
+  std::vector<int> partner_indexes;
   std::size_t admitted_route_count = kRouteCount;
   bool has_capacity = true;
   bool has_planner = true;  // Otherwise the proxies are of release 0.4.0.
@@ -120,6 +124,7 @@ class FakeCluster : private ClientOutput {
   void deliver_message(ByteView /*message*/) override {}
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  void add_proxy();
   void run_timers();
   bool is_lost() { return static_cast<int>(random_.generate_u64() % 100) < loss_percent; }
   void answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram);

@@ -1,0 +1,81 @@
+// What a proxy tells a phone about its other cell, and which guests it admits.
+
+#include "unit/proxy/worker_fixture.h"
+
+namespace sigedge::proxy {
+namespace {
+
+class GuestAdmissionTest : public WorkerTest {
+ protected:
+  // The worker is in cell 1, whose partner is cell 2, and whose guests are those of cell 0.
+  void set_ring_of_cells(std::uint16_t partner_port) {
+    std::vector<Cell> cells;
+    for (std::uint8_t index = 0; index < 3; ++index) {
+      const std::string name = std::to_string(index);
+      const std::uint16_t port = index == 2 ? partner_port : index;
+      cells.push_back({.id = CellId{index},
+                       .name = name,
+                       .region = name,
+                       .partner = static_cast<CellId>((index + 1) % 3),
+                       .proxies = {{name, name, {{.port = port}}}}});
+    }
+    view_.other_cells = std::make_shared<OtherCells>(*CellMap::create(cells, CellId{1}));
+    worker_->set_view(view_);
+  }
+
+  Reply request_plan(std::uint32_t digest) {
+    send_from_phone(seal_frames({KeepaliveFrame{.list_digest = digest}, RouteReportFrame{}}));
+    return replies_.back();
+  }
+
+  bool is_discovery_read(TrafficClass traffic_class) {
+    replace_phone("guest");
+    Bytes discovery = seal_frames({KeepaliveFrame{}}, traffic_class);
+    std::fill_n(&discovery[kDatagramFlowIdOffset + FlowId::kSize], Epoch::kSize, 0);
+    worker_->handle_datagram(now_, kFirstPath, discovery);
+    const bool is_read = is_reading_;
+    finish_read();
+    return is_read;
+  }
+};
+
+TEST_F(GuestAdmissionTest, GuestIsToldItsHome) {
+  set_ring_of_cells(2);
+  validate_first_path();
+  EXPECT_EQ(request_plan(7).get_frame<OtherCellFrame>(), OtherCellFrame(true, {{.port = 0}}));
+}
+
+TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
+  set_cluster_keys({{kKeyIdsPerCell + 1}});
+  replace_phone("alice");
+  validate_first_path();
+  const Reply single = request_plan(7);
+  EXPECT_FALSE(single.get_frame<OtherCellFrame>());
+  std::uint32_t digest = single.get_frame<RoutesFrame>().value().routes.digest;
+  for (const std::uint16_t port : {2, 3}) {
+    set_ring_of_cells(port);
+    const Reply reply = request_plan(digest);
+    EXPECT_EQ(reply.get_frame<OtherCellFrame>(), OtherCellFrame(false, {{.port = port}}));
+    digest = reply.get_frame<RoutesFrame>().value().routes.digest;
+    EXPECT_FALSE(request_plan(digest).get_frame<OtherCellFrame>());
+  }
+}
+
+TEST_F(GuestAdmissionTest, IdleGuestsGetTheMeasuredRoomAndCallsPassACongestedLink) {
+  worker_->set_capacity({.route_rate = 400, .is_rate_measured = true});
+  int admitted_count = 0;
+  for (int count = 0; count < 2000; ++count) {
+    if (count % 20 == 0) advance_time(Worker::kTickInterval);
+    admitted_count += is_discovery_read(TrafficClass::kNewRoute) ? 1 : 0;
+  }
+  EXPECT_NEAR(admitted_count, 5 * 400 / 4, 30);
+  EXPECT_TRUE(is_discovery_read(TrafficClass::kKeepalive));
+
+  worker_->set_capacity({.admission = 0});
+  EXPECT_FALSE(is_discovery_read(TrafficClass::kNewRoute));
+  EXPECT_FALSE(is_discovery_read(TrafficClass::kKeepalive));
+  EXPECT_TRUE(is_discovery_read(TrafficClass::kPathCheck));
+}
+
+}  // namespace
+}  // namespace sigedge::proxy
