@@ -27,7 +27,7 @@ std::string read_proxy_address(const ConfigValue& value) {
 }
 
 void read_credentials(const ConfigValue& root, AgentConfig& config) {
-  config.token_path = root["token_file"].read_path("");
+  config.token_path = root["token_file"].read_secret_path("");
   const ConfigValue table = root["tls"];
   if (config.token_path.empty()) {
     config.tls = service::read_tls_files(table);

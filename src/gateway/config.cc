@@ -114,7 +114,7 @@ net::TlsFiles read_core_tls_table(const ConfigValue& table, GatewayConfig& confi
   }
   if (table["certificate"].is_present() || table["key"].is_present()) {
     files.certificate = table["certificate"].read_path();
-    files.key = table["key"].read_path();
+    files.key = table["key"].read_secret_path();
   }
   config.core_name = table["name"].read_string("");
   files.authority = table["authority"].read_path();

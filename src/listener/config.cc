@@ -65,7 +65,7 @@ void read_client_certificate(const ConfigValue& table, ListenerConfig& config) {
   config.phone_crl_path = table["phone_crl"].read_path("");
   if (table["public_certificate"].is_present() || table["public_key"].is_present()) {
     config.client_tls.certificate = table["public_certificate"].read_path();
-    config.client_tls.key = table["public_key"].read_path();
+    config.client_tls.key = table["public_key"].read_secret_path();
   }
 }
 

@@ -12,6 +12,7 @@
 #include "base/quote.h"
 #include "net/file.h"
 #include "net/socket.h"
+#include "service/environment.h"
 
 namespace sigedge::service {
 
@@ -23,11 +24,16 @@ struct ConfigEntry {
   std::string key_path;    // Such as "event[2].at_s".
   std::uint32_t line;      // Of the value, or of its table if it is absent. 0 for the root.
   bool is_in_milliseconds;
+  // The file's string, if it refers to the environment. Errors show it instead of the value.
+  const toml::node* reference = nullptr;
+  const toml::node* typed_node = nullptr;  // That string's expansion as a TOML value, if it is one.
 };
 
 struct ConfigDocument {
   std::filesystem::path directory;
+  bool uses_environment = false;
   std::deque<ConfigEntry> entries;
+  std::deque<toml::table> expansions;
   std::map<const toml::table*, std::set<std::string, std::less<>>> known_keys;
   std::optional<Error> first_error;
   bool is_first_error_a_missing_key = false;
@@ -48,7 +54,7 @@ std::string join_key_path(const std::string& table_path, std::string_view key) {
 }
 
 std::string describe_value(const ConfigEntry& entry) {
-  const toml::node* const node = entry.node;
+  const toml::node* const node = entry.reference != nullptr ? entry.reference : entry.node;
   if (node == nullptr) return "missing";
   if (entry.key_path.ends_with(kSecretKeyName)) return "invalid";
   if (const auto* text = node->as_string()) return '"' + abbreviate_text(text->get()) + '"';
@@ -59,17 +65,55 @@ std::string describe_value(const ConfigEntry& entry) {
   return node->is_table() ? "a table" : "a date or time";
 }
 
+// The detail after a colon comes from a parser or resolver, which quotes its input.
+std::string remove_quoted_input(std::string_view expected) {
+  const std::size_t start = expected.find('"', expected.find(": "));
+  if (start == std::string_view::npos) return std::string(expected);
+  return fmt::format("{}\"...{}", expected.substr(0, start), expected.substr(expected.rfind('"')));
+}
+
+const toml::node* parse_typed_value(ConfigDocument& document, const std::string& text) {
+  try {
+    const toml::table& table = document.expansions.emplace_back(toml::parse("value = " + text));
+    return table.size() == 1 && !table["value"].is_table() ? table.get("value") : nullptr;
+  } catch (const toml::parse_error&) {
+    return nullptr;
+  }
+}
+
+// An empty expansion makes the key absent.
+void expand_entry(ConfigEntry& entry) {
+  const auto* const text = entry.node->as_string();
+  if (text == nullptr || text->get().find("${") == std::string::npos) return;
+  entry.reference = entry.node;
+  const Result<std::string> expanded = expand_environment_variables(text->get());
+  if (!expanded) return ConfigValue(entry).reject(expanded.error().message);
+  ConfigDocument& document = entry.document;
+  entry.typed_node = parse_typed_value(document, *expanded);
+  entry.node = expanded->empty()
+                   ? nullptr
+                   : document.expansions.emplace_back(toml::table{{"", *expanded}}).get("");
+}
+
 ConfigValue add_child(const ConfigEntry& parent, const toml::node* node, std::string key_path,
                       bool is_in_milliseconds) {
-  parent.document.entries.push_back({parent.document, node, std::move(key_path),
-                                     node != nullptr ? node->source().begin.line : parent.line,
-                                     is_in_milliseconds});
-  return ConfigValue(parent.document.entries.back());
+  ConfigDocument& document = parent.document;
+  const bool is_in_file = node != nullptr && parent.reference == nullptr;
+  document.entries.push_back({document, node, std::move(key_path),
+                              is_in_file ? node->source().begin.line : parent.line,
+                              is_in_milliseconds, parent.reference});
+  if (is_in_file && document.uses_environment) expand_entry(document.entries.back());
+  return ConfigValue(document.entries.back());
+}
+
+const toml::node* get_typed_node(const ConfigEntry& entry) {
+  return entry.typed_node != nullptr ? entry.typed_node : entry.node;
 }
 
 template <typename T>
 const auto* get_node_as(const ConfigEntry& entry) {
-  return entry.node != nullptr ? entry.node->as<T>() : nullptr;
+  const toml::node* node = std::is_same_v<T, std::string> ? entry.node : get_typed_node(entry);
+  return node != nullptr ? node->as<T>() : nullptr;
 }
 
 std::vector<SocketAddress> resolve_value(const ConfigValue& value, const ConfigEntry& entry) {
@@ -133,7 +177,7 @@ ConfigValue ConfigValue::operator[](std::string_view key) const {
 
 bool ConfigValue::is_present() const { return entry_->node != nullptr; }
 
-bool ConfigValue::is_array() const { return is_present() && entry_->node->is_array(); }
+bool ConfigValue::is_array() const { return get_node_as<toml::array>(*entry_) != nullptr; }
 
 bool ConfigValue::read_boolean(std::optional<bool> default_value) const {
   if (default_value && !is_present()) return *default_value;
@@ -172,6 +216,15 @@ std::string ConfigValue::read_path(std::optional<std::string_view> default_value
   return path.empty() ? path : (entry_->document.directory / path).string();
 }
 
+std::string ConfigValue::read_secret_path(std::optional<std::string_view> default_value) const {
+  std::string path = read_path(default_value);
+  std::error_code error;
+  if (entry_->reference != nullptr && is_present() && !std::filesystem::exists(path, error)) {
+    reject("the path of an existing file, not its content");
+  }
+  return path;
+}
+
 std::int64_t ConfigValue::read_int64(std::int64_t minimum, std::int64_t maximum) const {
   const auto* const value = get_node_as<std::int64_t>(*entry_);
   if (value != nullptr && value->get() >= minimum && value->get() <= maximum) return value->get();
@@ -182,7 +235,8 @@ std::int64_t ConfigValue::read_int64(std::int64_t minimum, std::int64_t maximum)
 double ConfigValue::read_number(double minimum, double maximum,
                                 std::optional<double> default_value) const {
   if (default_value && !is_present()) return *default_value;
-  const std::optional<double> value = is_present() ? entry_->node->value<double>() : std::nullopt;
+  const std::optional<double> value =
+      is_present() ? get_typed_node(*entry_)->value<double>() : std::nullopt;
   if (value && std::isfinite(*value) && *value >= minimum && *value <= maximum) return *value;
   reject(fmt::format("a number from {} to {}", minimum, maximum));
   return minimum;
@@ -247,13 +301,14 @@ void ConfigValue::reject(std::string_view expected) const {
   ConfigDocument& document = entry_->document;
   if (document.first_error) return;
   const std::string location = entry_->line == 0 ? "" : fmt::format("line {}: ", entry_->line);
-  document.first_error = make_error("{}{} is {}, expected {}", location, entry_->key_path,
-                                    describe_value(*entry_), expected);
+  document.first_error =
+      make_error("{}{} is {}, expected {}", location, entry_->key_path, describe_value(*entry_),
+                 entry_->reference != nullptr ? remove_quoted_input(expected) : expected);
   document.is_first_error_a_missing_key = !is_present();
 }
 
 Result<> read_config_text(std::string_view text, const std::string& path,
-                          const ConfigVisitor& visitor) {
+                          const ConfigVisitor& visitor, bool uses_environment) {
   toml::table root;
   try {
     root = toml::parse(text);
@@ -262,7 +317,8 @@ Result<> read_config_text(std::string_view text, const std::string& path,
                       error.source().begin.column, describe_syntax_error(error, text));
   }
   std::error_code ignored_error;
-  ConfigDocument document{std::filesystem::absolute(path, ignored_error).parent_path()};
+  ConfigDocument document{std::filesystem::absolute(path, ignored_error).parent_path(),
+                          uses_environment};
   document.entries.push_back({document, &root, "", 0, false});
   visitor(ConfigValue(document.entries.front()));
   if (const std::optional<Error> error = select_error(document)) {
@@ -274,7 +330,7 @@ Result<> read_config_text(std::string_view text, const std::string& path,
 Result<> read_config_file(const std::string& path, const ConfigVisitor& visitor) {
   const Result<std::string> text = net::read_text_file(path);
   if (!text) return text.error();
-  return read_config_text(*text, path, visitor);
+  return read_config_text(*text, path, visitor, /*uses_environment=*/true);
 }
 
 }  // namespace sigedge::service

@@ -43,6 +43,10 @@ class ConfigValue {
   [[nodiscard]] std::string read_name(std::optional<std::string_view> default_value = {}) const;
   // Resolves a relative path, including a nonempty `default_value`, against the file's directory.
   [[nodiscard]] std::string read_path(std::optional<std::string_view> default_value = {}) const;
+  // The same for a file with a secret. A variable may hold the secret itself by mistake, which a
+  // later error about the file would print.
+  [[nodiscard]] std::string read_secret_path(
+      std::optional<std::string_view> default_value = {}) const;
 
   template <std::integral T>
   [[nodiscard]] T read_integer(T minimum, T maximum,
@@ -95,10 +99,11 @@ class ConfigValue {
 using ConfigVisitor = std::function<void(const ConfigValue& root)>;
 
 // Parses the file and invokes `visitor`. Returns the first error; a key that `visitor` did not look
-// up is an error.
+// up is an error. Strings may refer to the environment (service/environment.h). A read of another
+// type parses the expansion as TOML.
 Result<> read_config_file(const std::string& path, const ConfigVisitor& visitor);
 // The same for `text`, as if it were the contents of `path`.
 Result<> read_config_text(std::string_view text, const std::string& path,
-                          const ConfigVisitor& visitor);
+                          const ConfigVisitor& visitor, bool uses_environment = false);
 
 }  // namespace sigedge::service

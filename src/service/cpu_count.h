@@ -2,16 +2,15 @@
 #pragma once
 
 #include <filesystem>
-#include <string_view>
 
 namespace sigedge::service {
 
 // Each worker has its own connections to every store and gateway, so more must be configured.
 inline constexpr std::size_t kMaxDefaultWorkerCount = 8;
 
-// Returns the lowest CPU quota of the version 2 cgroup `cgroup_path` and its ancestors, in CPUs.
-// It is infinite if none has a quota.
-double read_cpu_quota(const std::filesystem::path& mount_directory, std::string_view cgroup_path);
+// Returns the lowest CPU quota of this process's cgroups, of version 1 or 2, and of their visible
+// ancestors, in CPUs. It is infinite if none has a quota. /proc and the mounts are below `root`.
+double read_cpu_quota(const std::filesystem::path& root = "/");
 
 // Returns how many CPUs the affinity mask and the cgroup quota allow this process.
 double count_usable_cpus();

@@ -31,7 +31,7 @@ Result<PublicKey> parse_public_key(std::string_view text) {
 
 net::TlsFiles read_tls_files(const ConfigValue& table) {
   return {.certificate = table["certificate"].read_path(),
-          .key = table["key"].read_path(),
+          .key = table["key"].read_secret_path(),
           .authority = table["authority"].read_path()};
 }
 
@@ -67,7 +67,7 @@ NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
   config.zone = root["zone"].read_name(config.zone);
   config.admin_address = root["admin_address"].read_address();
   config.log_level = read_log_level(root["log_level"]);
-  if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_path();
+  if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_secret_path();
   config.tls = read_tls_files(root["tls"]);
   config.control = read_control_config(root["control"]);
   if (const ConfigValue cell = root["cell"]; cell.is_present()) {
