@@ -402,6 +402,9 @@ void Client::start_handshake(MonotonicTime now) {
     request.proxy_address = options_.nat64_prefix->translate_address(request.proxy_address);
   }
   if (request.reason == HandshakeReason::kRenewal) request.preamble = flow->make_preamble(now);
+  // A proxy of release 0.4.0 gives no priority to a renewal with a HomeRequest.
+  if (request.reason != HandshakeReason::kRenewal || flow->has_traffic_classes())
+    request.home_scope = HomeScope::kAnyRegion;
   const RttEstimator rtt = flow != nullptr ? flow->get_routes(now).rtt : RttEstimator{};
   // On a network that has been fast, an outage explains more failed checks than a slow link does.
   const bool is_outage_likely = request.stops_at_verdict() && flow != nullptr &&

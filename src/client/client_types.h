@@ -57,7 +57,14 @@ struct HandshakeRequest {
   Preamble preamble;
   HandshakeReason reason{};
   Duration verdict_timeout = kVerdictTimeout;
+  // Without it, the preamble gets no HomeRequest.
+  std::optional<HomeScope> home_scope;
 
+  [[nodiscard]] Preamble make_preamble(const EndpointId& endpoint) const {
+    Preamble result = preamble;
+    if (home_scope) result.home = {get_home_key(endpoint), *home_scope};
+    return result;
+  }
   [[nodiscard]] bool stops_at_verdict() const { return reason == HandshakeReason::kAdmissionCheck; }
 };
 

@@ -168,7 +168,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const WriteStream& event) { tcp_streams_.write_stream(event); }
 
-  void perform_event(const CloseStream& event) { tcp_streams_.close_stream(event.stream_id); }
+  void perform_event(const CloseStream& event) { tcp_streams_.close_stream(event); }
 
   void perform_event(const ReplaceUdpSockets& /*event*/) { udp_carrier_.close_sockets(); }
   void perform_event(const ResolveNames& /*event*/) {

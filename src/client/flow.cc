@@ -37,6 +37,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       id_(grant.flow_id),
       secret_(secret),
       renewal_key_(grant.renewal_key),
+      address_token_(grant.extension ? grant.extension->address_token : 0),
       expires_at_(grant.expires_at),
       sealer_(Direction::kUplink, 1, client_epoch),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
@@ -216,7 +217,8 @@ MonotonicTime Flow::get_renewal_deadline() const {
 }
 
 Preamble Flow::make_preamble(MonotonicTime now) const {
-  return make_renewal_preamble(id_, renewal_key_, get_cluster_time(now));
+  return make_renewal_preamble(
+      id_, renewal_key_, std::chrono::floor<std::chrono::milliseconds>(get_cluster_time(now)));
 }
 
 PeerRoutes Flow::get_routes(MonotonicTime now) const {
@@ -258,6 +260,8 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
   FrameList frames;
   if (route.path.challenge_token && keepalive.carrier == paths_.get_carrier()) {
     frames.emplace_back(PathResponseFrame{*route.path.challenge_token});
+  } else if (address_token_ != 0 && route.path.state == Path::State::kClosed) {
+    frames.emplace_back(AddressTokenFrame{address_token_});
   }
   const std::optional<RouteReportFrame> report =
       route.entry.epoch != Epoch{} ? paths_.make_report() : std::nullopt;

@@ -73,6 +73,8 @@ class Flow final : private PathOutput {
   [[nodiscard]] bool awaits_held_frames() const;
   // Returns when to replace a resumed flow that no proxy has answered, or else kNoDeadline.
   [[nodiscard]] MonotonicTime get_resumption_deadline() const { return resumption_deadline_; }
+  // Returns whether no proxy of the cell has release 0.4.0.
+  [[nodiscard]] bool has_traffic_classes() const { return has_traffic_classes_; }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
@@ -130,6 +132,7 @@ class Flow final : private PathOutput {
   FlowId id_;
   SecretKey secret_;
   RenewalKey renewal_key_;
+  std::uint64_t address_token_;  // 0 if the grant had none.
   ClusterTime renew_at_;
   ClusterTime expires_at_;
   DatagramSealer sealer_;

@@ -64,6 +64,11 @@ HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress
 
 using HandshakeResult = Result<HandshakeSuccess, HandshakeFailure>;
 
+// Returns false if the phone may still have a TLS alert to send.
+inline bool has_sent_all(const HandshakeResult& result) {
+  return result || result.error().retry_after;
+}
+
 // The phone's side of protocol/handshake_messages.h. It performs no I/O. After each call, including
 // the constructor, send take_output() to the proxy. Not thread-safe.
 class Handshake {

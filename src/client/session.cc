@@ -316,10 +316,12 @@ void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
   options.verdict_timeout = request.verdict_timeout;
   options.stops_at_verdict = request.stops_at_verdict();
-  handshake_.emplace(RunningHandshake{++last_stream_id_, request, now_,
-                                      Handshake(std::move(options), request.preamble),
-                                      handshake_options_.tls_context->get_certificate_info().serial,
-                                      handshake_options_.signs_asynchronously});
+  handshake_.emplace(RunningHandshake{
+      ++last_stream_id_, request, now_,
+      Handshake(std::move(options),
+                request.make_preamble(make_endpoint_id(identity_, handshake_options_.instance))),
+      handshake_options_.tls_context->get_certificate_info().serial,
+      handshake_options_.signs_asynchronously});
   if (!handshake_->state.needs_token()) return open_handshake_stream();
   application_events_.emplace_back(
       TokenRequested{last_handshake_failure_ && last_handshake_failure_->is_credential_error});
@@ -469,7 +471,7 @@ void Session::finish_handshake(HandshakeResult result) {
   }
   const HandshakeRequest request = handshake_->request;
   if (result) certificate_serial_ = handshake_->certificate_serial;
-  driver_events_.emplace_back(CloseStream{handshake_->stream_id});
+  driver_events_.emplace_back(CloseStream{handshake_->stream_id, has_sent_all(result)});
   handshake_.reset();
   if (result) {
     ++counters_.established_handshakes;

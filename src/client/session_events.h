@@ -62,6 +62,7 @@ struct WriteStream {
 
 struct CloseStream {
   StreamId stream_id = 0;
+  bool may_reset = false;  // Neither side has more to send, so a reset saves the other's last ACK.
 };
 
 // The configured names, and the NAT64 prefix, may have changed.

@@ -15,6 +15,8 @@ Result<net::FileDescriptor> start_connection(const OpenStream& event) {
   net::FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket) {
     net::set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    // Acknowledgements, including that of the SYN, share a segment with the next data.
+    net::set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
     net::set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, event.max_segment_size);
     net::set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, event.stall_timeout / 1ms);
     const net::SystemAddress address = net::to_system_address(event.destination, family);
@@ -50,11 +52,13 @@ void TcpStreams::write_stream(const WriteStream& event) {
   if (stream != streams_.end()) stream->second.connection->write(event.data);
 }
 
-void TcpStreams::close_stream(StreamId stream_id) {
+void TcpStreams::close_stream(const CloseStream& event) {
+  const StreamId stream_id = event.stream_id;
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
+  stream->second.connection->reset_on_destruction(event.may_reset);
   stream->second.close_timer.emplace(loop_, [this, stream_id] { streams_.erase(stream_id); })
-      .start_after(kStreamLingerTime);
+      .start_after(event.may_reset ? 0ms : kStreamLingerTime);
 }
 
 }  // namespace sigedge::client

@@ -22,7 +22,7 @@ class TcpStreams {
   Result<> open_stream(const OpenStream& event);
   // Discards the data if the stream has failed or its queue is full.
   void write_stream(const WriteStream& event);
-  void close_stream(StreamId stream_id);
+  void close_stream(const CloseStream& event);
 
  private:
   struct Stream {

@@ -47,6 +47,7 @@ struct FrameBodyWriter {
     write_flag(writer, frame.is_address_change);
   }
   void operator()(const PathResponseFrame& frame) const { writer.write_u64(frame.token); }
+  void operator()(const AddressTokenFrame& frame) const { writer.write_u64(frame.token); }
   void operator()(const CloseFrame& /*frame*/) const {}
   void operator()(const RouteAlertFrame& frame) const {
     writer.write_u64(static_cast<std::uint64_t>(frame.proxy_id));
@@ -268,6 +269,9 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       break;
     case OverloadFrame::kType:
       frames.emplace_back(read_overload(body));
+      break;
+    case AddressTokenFrame::kType:
+      frames.emplace_back(AddressTokenFrame{body.read_u64()});
       break;
     case SequenceFloorFrame::kType:
       frames.emplace_back(SequenceFloorFrame{body.read_u32()});

@@ -274,13 +274,20 @@ struct OtherCellFrame {
   friend bool operator==(const OtherCellFrame&, const OtherCellFrame&) = default;
 };
 
+// Uplink, beside a keepalive that opens a route. See address_token.h.
+struct AddressTokenFrame {
+  static constexpr std::uint8_t kType = 0x2c;
+
+  std::uint64_t token = 0;
+};
+
 using Frame =
     std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, SequenceFloorFrame,
                  RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame,
                  CloseFrame, RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame,
                  AlternateRoutesFrame, LossNoticeFrame, PhoneStatusFrame, GatewayOfferFrame,
                  GatewayNameFrame, RenewFrame, RefusalFrame, RouteReportFrame, RoutePlanFrame,
-                 ProxyAddressFrame, OverloadFrame, OtherCellFrame>;
+                 ProxyAddressFrame, AddressTokenFrame, OverloadFrame, OtherCellFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

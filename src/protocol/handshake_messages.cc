@@ -9,7 +9,30 @@ namespace {
 
 constexpr ByteArray<5> kStreamPrefix = {'S', 'G', 'E', 'D', kProtocolVersion};
 
-enum class ResponseType : std::uint8_t { kGrant = 0, kRetry = 1, kDenial = 2 };
+enum class ResponseType : std::uint8_t { kGrant = 0, kRetry = 1, kDenial = 2, kExtendedGrant = 3 };
+
+// A HomeRequest shares the time field of a preamble, which a proxy of release 0.4.0 accepts with
+// any value below 2^62.
+constexpr std::uint64_t kHomeRequestFlag = std::uint64_t{1} << 61;
+constexpr int kHomeScopeShift = 58;
+constexpr int kHomeKeyShift = 42;
+constexpr std::uint64_t kMillisecondMask = (std::uint64_t{1} << kHomeKeyShift) - 1;
+
+ClusterTime pack_time_field(const Preamble& preamble) {
+  if (!preamble.home) return preamble.sent_at;
+  return ClusterTime(Duration(kHomeRequestFlag |
+                              static_cast<std::uint64_t>(preamble.home->scope) << kHomeScopeShift |
+                              static_cast<std::uint64_t>(preamble.home->key) << kHomeKeyShift |
+                              (preamble.sent_at.time_since_epoch() / 1ms & kMillisecondMask)));
+}
+
+void unpack_time_field(Preamble& preamble) {
+  const std::uint64_t field = preamble.sent_at.time_since_epoch().count();
+  if (field < kHomeRequestFlag) return;
+  preamble.home = {static_cast<HomeKey>(field >> kHomeKeyShift),
+                   static_cast<HomeScope>((field ^ kHomeRequestFlag) >> kHomeScopeShift)};
+  preamble.sent_at = ClusterTime(std::chrono::milliseconds(field & kMillisecondMask));
+}
 
 void read_stream_prefix(ByteReader& reader) {
   if (reader.read_array<kStreamPrefix.size()>() != kStreamPrefix) reader.set_failed();
@@ -30,6 +53,7 @@ std::string read_optional_text(ByteReader& reader, std::size_t max_size) {
 }
 
 void write_grant(ByteWriter& writer, const FlowGrant& grant) {
+  if (grant.extension) writer.write_u64(grant.extension->address_token);
   writer.write_bytes(grant.flow_id.bytes);
   writer.write_time(grant.issued_at);
   writer.write_time(grant.expires_at);
@@ -40,14 +64,15 @@ void write_grant(ByteWriter& writer, const FlowGrant& grant) {
   write_optional_text(writer, grant.identity);
 }
 
-FlowGrant read_grant(ByteReader& reader) {
+FlowGrant read_grant(ByteReader& reader, std::optional<GrantExtension> extension) {
   FlowGrant grant{.flow_id = FlowId::read_from(reader),
                   .issued_at = reader.read_time(),
                   .expires_at = reader.read_time(),
                   .keepalive = {read_milliseconds(reader), read_flag(reader)},
                   .renewal_key = RenewalKey(reader.read_array<sizeof(RenewalKey)>()),
                   .routes = read_route_list(reader),
-                  .identity = read_optional_text(reader, kMaxIdentitySize)};
+                  .identity = read_optional_text(reader, kMaxIdentitySize),
+                  .extension = std::move(extension)};
   if (grant.keepalive.interval == Duration::zero()) reader.set_failed();
   return grant;
 }
@@ -69,7 +94,7 @@ ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble) {
   writer.write_bytes(kStreamPrefix);
   writer.write_u8(static_cast<std::uint8_t>(preamble.purpose));
   writer.write_bytes(preamble.flow_id.bytes);
-  writer.write_time(preamble.sent_at);
+  writer.write_time(pack_time_field(preamble));
   writer.write_bytes(preamble.proof);
   return bytes;
 }
@@ -77,11 +102,15 @@ ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble) {
 std::optional<Preamble> decode_preamble(ByteView bytes) {
   ByteReader reader(bytes);
   read_stream_prefix(reader);
-  const Preamble preamble{.purpose = ConnectionPurpose{reader.read_u8()},
-                          .flow_id = FlowId::read_from(reader),
-                          .sent_at = reader.read_time(),
-                          .proof = reader.read_array<16>()};
-  if (preamble.purpose > ConnectionPurpose::kDatagramStream) return std::nullopt;
+  Preamble preamble{.purpose = ConnectionPurpose{reader.read_u8()},
+                    .flow_id = FlowId::read_from(reader),
+                    .sent_at = reader.read_time(),
+                    .proof = reader.read_array<16>()};
+  unpack_time_field(preamble);
+  if (preamble.purpose > ConnectionPurpose::kDatagramStream ||
+      (preamble.home && preamble.home->scope > HomeScope::kThisCell)) {
+    return std::nullopt;
+  }
   return finish_decoding(reader, preamble);
 }
 
@@ -131,7 +160,8 @@ Bytes encode_flow_response(const FlowResponse& response) {
     writer.write_u8(static_cast<std::uint8_t>(type));
   };
   std::visit(Overloaded{[&](const FlowGrant& grant) {
-                          write_type(ResponseType::kGrant);
+                          write_type(grant.extension ? ResponseType::kExtendedGrant
+                                                     : ResponseType::kGrant);
                           write_grant(writer, grant);
                         },
                         [&](const FlowRetry& retry) {
@@ -150,7 +180,9 @@ std::optional<FlowResponse> decode_flow_response(ByteView bytes) {
   ByteReader reader(bytes);
   switch (ResponseType{reader.read_u8()}) {
     case ResponseType::kGrant:
-      return finish_decoding<FlowResponse>(reader, read_grant(reader));
+      return finish_decoding<FlowResponse>(reader, read_grant(reader, std::nullopt));
+    case ResponseType::kExtendedGrant:
+      return finish_decoding<FlowResponse>(reader, read_grant(reader, {{reader.read_u64()}}));
     case ResponseType::kRetry:
       return finish_decoding<FlowResponse>(reader, FlowRetry{read_milliseconds(reader)});
     case ResponseType::kDenial: {

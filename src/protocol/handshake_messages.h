@@ -14,6 +14,7 @@
 
 #include "base/time.h"
 #include "crypto/hash.h"
+#include "protocol/cell_map.h"
 #include "protocol/identifiers.h"
 #include "protocol/route_list.h"
 
@@ -31,13 +32,25 @@ enum class ConnectionPurpose : std::uint8_t { kNewFlow = 0, kRenewal = 1, kDatag
 
 using RenewalKey = SecretKey;
 
+// Where a phone accepts a flow. A proxy that is not its home within that scope redirects it.
+enum class HomeScope : std::uint8_t { kAnyRegion, kThisRegion, kThisCell };
+
+// Its presence also says that the phone understands a GrantExtension and a Redirect.
+struct HomeRequest {
+  HomeKey key{};
+  HomeScope scope{};
+
+  friend bool operator==(const HomeRequest&, const HomeRequest&) = default;
+};
+
 struct Preamble {
   static constexpr std::size_t kSize = 46;
 
   ConnectionPurpose purpose = ConnectionPurpose::kNewFlow;
   FlowId flow_id;         // Zero for kNewFlow.
-  ClusterTime sent_at;    // Zero except for kRenewal.
-  ByteArray<16> proof{};  // Zero except for kRenewal.
+  ClusterTime sent_at;    // Zero except for kRenewal. With `home`, it is sent in milliseconds.
+  ByteArray<16> proof{};  // Zero except for kRenewal. It does not cover `home`.
+  std::optional<HomeRequest> home;
 };
 
 ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble);
@@ -70,6 +83,11 @@ struct KeepalivePolicy {
   bool has_standby = true;  // The phone opens two routes before it has a plan, instead of one.
 };
 
+// Only for a phone that has sent a HomeRequest.
+struct GrantExtension {
+  std::uint64_t address_token = 0;  // See address_token.h.
+};
+
 // The record is on disk on 2 of 3 replicas (P1).
 struct FlowGrant {
   FlowId flow_id;
@@ -79,6 +97,7 @@ struct FlowGrant {
   RenewalKey renewal_key;  // See renewal_proof.h.
   RouteList routes;
   std::string identity;  // Only with kTokenAlpnProtocol, where the proxy selects it.
+  std::optional<GrantExtension> extension;
 };
 
 // The proxy has no store quorum, or the identity exceeded its handshake rate.

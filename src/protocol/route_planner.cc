@@ -137,6 +137,8 @@ void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies,
     if (node.capacity.share == 0) continue;
     admissions_[node.proxy_id] = 1.0 * node.capacity.admission / RouteCapacity::kAllSecondRoutes;
   }
+  saturated_count_ =
+      std::ranges::count_if(admissions_, [](const auto& entry) { return entry.second <= 1; });
   placement_ = Placement(nodes);
   live_placement_ = Placement({nodes.begin(), first_lost});
   lost_placement_ = Placement({first_lost, nodes.end()});

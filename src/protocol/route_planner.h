@@ -68,6 +68,12 @@ class RoutePlanner {
   // Whether every live proxy has published a capacity, and therefore knows the traffic classes.
   [[nodiscard]] bool has_traffic_classes() const { return has_traffic_classes_; }
 
+  // Of the live proxies, those that admit no third route. The caller, which refuses a handshake,
+  // counts as one.
+  [[nodiscard]] double get_saturated_fraction() const {
+    return std::max(1.0, 1.0 * saturated_count_) / std::max(1.0, 1.0 * admissions_.size());
+  }
+
   [[nodiscard]] RoutePlan plan_routes(const EndpointId& endpoint, RouteRequest request = {}) const;
   // Prefers IPv4 addresses if `is_ipv4`, and otherwise IPv6 addresses.
   [[nodiscard]] RouteList make_route_list(const RoutePlan& plan, bool is_ipv4) const;
@@ -87,6 +93,7 @@ class RoutePlanner {
   Placement placement_;
   Placement live_placement_;
   Placement lost_placement_;
+  std::size_t saturated_count_ = 0;
   bool is_dual_stack_ = false;
   bool has_traffic_classes_ = false;
 };

@@ -38,7 +38,7 @@ AdmissionDecision AdmissionController::decide_admission(
     return HandshakePriority::kRenewal;
   }
 
-  if (load.is_worker_overloaded && !options_.ignores_worker_overload) {
+  if ((load.is_worker_overloaded || load.is_link_full) && !options_.ignores_worker_overload) {
     return make_refusal(now, load, RefusalReason::kDataPathLoad);
   }
   if (load.new_flow_queue_delay > options_.max_queue_delay) {
@@ -57,18 +57,22 @@ Refusal AdmissionController::make_refusal(MonotonicTime now, const ProxyLoad& lo
   using Seconds = std::chrono::duration<double>;
   refusals_per_s_ = refusals_per_s_ * std::exp(-Seconds(now - last_refused_at_).count()) + 1;
   last_refused_at_ = now;
-  const Duration handshake_interval = reason == RefusalReason::kDataPathLoad
-                                          ? kOverloadedHandshakeInterval
+  const bool is_data_path = reason == RefusalReason::kDataPathLoad;
+  const auto share_interval = [&](Duration interval) {
+    return std::chrono::ceil<Duration>(interval * load.saturated_fraction);
+  };
+  const Duration handshake_interval = is_data_path && load.is_worker_overloaded
+                                          ? share_interval(kOverloadedHandshakeInterval)
                                           : load.handshake_interval;
   const double excess_ratio = refusals_per_s_ * Seconds(handshake_interval).count();
   if (excess_ratio <= 1) excess_started_at_ = now;
   const auto delay = std::chrono::duration_cast<Duration>(kMinRetryDelay * (1 + excess_ratio));
   const Duration max_delay =
       2 * kMinRetryDelay + kRetryDelayGrowthRate * (now - excess_started_at_);
-  // A refusal takes half as many packets as a handshake, so on a full link each phone is given a
+  // A refusal takes a third of the packets of a new flow, so on a full link each phone is given a
   // time of its own, and they return no faster than the link can admit them.
-  latest_retry_at_ =
-      std::min(std::max(latest_retry_at_, now) + load.link_interval, now + kMaxLinkRetryDelay);
+  latest_retry_at_ = std::min(std::max(latest_retry_at_, now) + share_interval(load.link_interval),
+                              now + kMaxLinkRetryDelay);
   return {reason, std::max(std::min({delay, max_delay, kMaxRetryDelay}), latest_retry_at_ - now)};
 }
 

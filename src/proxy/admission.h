@@ -32,6 +32,9 @@ struct ProxyLoad {
   // The time between handshakes for which the proxy's measured packet capacity has room, or 0 if
   // that is unknown.
   Duration link_interval{};
+  // Of the cell's proxies. A refused phone tries another next, so the others' capacity counts too.
+  double saturated_fraction = 1;
+  bool is_link_full = false;
   bool is_worker_overloaded = false;  // Some worker has ShedLevel::kHandshakes or higher.
   bool has_store_quorum = true;
   bool is_draining = false;

@@ -9,9 +9,11 @@ namespace sigedge::proxy {
 namespace {
 
 // That a proxy receives and sends for a handshake, with those of the stores, and for a refused one.
-constexpr std::uint64_t kPacketsPerHandshake = 14;
-constexpr std::uint64_t kPacketsPerRefusal = 7;
-// The part of the capacity at which refused phones return.
+constexpr std::uint64_t kPacketsPerHandshake = 10;
+constexpr std::uint64_t kPacketsPerRefusal = 5;
+// A handshake, the first keepalives of three routes, an MTU probe, and their replies.
+constexpr double kPacketsPerFlow = kPacketsPerHandshake + 8;
+// Refused phones return at the rate that open routes leave, or at this part of the capacity.
 constexpr double kRetryUtilization = 0.15;
 
 }  // namespace
@@ -72,9 +74,11 @@ bool CapacityMonitor::admit_handshake() {
 
 Duration CapacityMonitor::get_handshake_interval() {
   const std::scoped_lock lock(mutex_);
-  const double packet_rate = kRetryUtilization * controller_.get_max_packet_rate();
-  if (packet_rate == 0) return {};
-  return std::chrono::ceil<Duration>(1.0s * kPacketsPerHandshake / packet_rate);
+  if (controller_.get_max_packet_rate() == 0) return {};
+  const double packet_rate =
+      std::max(kRetryUtilization * controller_.get_max_packet_rate(),
+               1.0 * capacity_.load().route_rate * CapacityController::kPacketsPerRoute);
+  return std::chrono::ceil<Duration>(1.0s * kPacketsPerFlow / packet_rate);
 }
 
 }  // namespace sigedge::proxy

@@ -14,6 +14,7 @@ AdmissionDecision FlowGranter::decide_admission(MonotonicTime now, ProxyLoad loa
   const std::optional<ClusterTime> cluster_time = store_.get_cluster_time();
   load.has_store_quorum = cluster_time && store_.has_store_quorum();
   load.is_draining = is_draining_;
+  if (cluster_time) load.saturated_fraction = view_.route_planner->get_saturated_fraction();
   const bool is_renewal = preamble.purpose == ConnectionPurpose::kRenewal && cluster_time &&
                           verify_renewal_preamble(*view_.key_ring, preamble, *cluster_time);
   return admission_.decide_admission(now, load, source,

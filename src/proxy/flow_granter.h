@@ -36,7 +36,7 @@ class FlowGranter {
   // Refuses all later admissions. Handshakes in progress complete.
   void start_drain() { is_draining_ = true; }
 
-  // Ignores `load.has_store_quorum` and `load.is_draining`.
+  // Ignores `load.has_store_quorum`, `load.is_draining` and `load.saturated_fraction`.
   AdmissionDecision decide_admission(MonotonicTime now, ProxyLoad load, const IpAddress& source,
                                      const Preamble& preamble);
   // For the TLS handshake of a datagram stream, which needs no store and continues in a drain.

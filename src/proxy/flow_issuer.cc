@@ -1,5 +1,6 @@
 #include "proxy/flow_issuer.h"
 
+#include "protocol/address_token.h"
 #include "protocol/flow_id.h"
 #include "protocol/limits.h"
 #include "protocol/renewal_proof.h"
@@ -59,6 +60,7 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                   .routes = view.route_planner->make_route_list(
                       view.route_planner->plan_routes(endpoint), phone.ip.is_ipv4())};
   if (phone.has_token) grant.identity = phone.identity;
+  if (phone.home) grant.extension = {make_address_token(*view.key_ring, flow_id, phone.ip)};
   // The membership has this proxy's previous epoch until etcd reports the new one.
   for (RouteEntry& route : grant.routes.entries) {
     if (route.proxy_id == options_.proxy_id) route.epoch = view.epoch;

@@ -39,6 +39,7 @@ struct AuthenticatedPhone {
   std::vector<CertificateId> chain_ids;  // As in net::CertificateInfo.
   bool has_token = false;                // In place of a certificate. The flow may outlive it.
   std::optional<ClusterTime> token_issued_at;
+  std::optional<HomeRequest> home;  // Of its preamble.
 };
 
 // `grant` may be sent only after a store quorum has acknowledged `record` (P1); see FlowGranter.

@@ -54,6 +54,7 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   std::size_t total_input_size = 0;
   bool is_verdict_sent = false;
   bool is_tls_framed = false;
+  std::optional<HomeRequest> home;
   std::optional<FlowId> stream_flow_id;  // Set if it is to carry datagrams.
 
   // A stream would read past the preamble, so it takes over the socket only afterwards.
@@ -195,6 +196,7 @@ class HandshakeService::State {
     if (!preamble || (connection.stream_flow_id && !granter_.is_valid_flow_id(preamble->flow_id))) {
       return abort_connection(connection, FailureReason::kMalformed);
     }
+    connection.home = preamble->home;
     if (!connection.is_tls_framed) {
       if (connection.stream_flow_id)
         return transfer_stream(connection, {std::move(connection.socket)});
@@ -226,6 +228,7 @@ class HandshakeService::State {
       load.new_flow_queue_delay = std::max(load.new_flow_queue_delay, reserved_until_ - now);
     }
     load.is_worker_overloaded = callbacks_.is_worker_overloaded();
+    load.is_link_full = callbacks_.is_link_full();
     load.link_interval = callbacks_.get_link_interval();
     const AdmissionDecision decision =
         preamble.purpose == ConnectionPurpose::kDatagramStream
@@ -339,6 +342,7 @@ class HandshakeService::State {
   void establish_flow(Connection& connection) {
     AuthenticatedPhone& phone = connection.get_phone();
     phone.ip = connection.peer.ip;
+    phone.home = connection.home;
     const net::TlsSession& session = connection.session->get_tls_session();
     const auto export_secret = [&](const FlowId& flow_id) {
       SecretKey secret;

@@ -19,7 +19,9 @@ struct HandshakeCallbacks {
   decltype(StoreCallbacks::has_store_quorum) has_store_quorum;
   decltype(StoreCallbacks::write_record) write_record;
   std::function<bool()> is_worker_overloaded;
-  std::function<Duration()> get_link_interval = [] { return Duration(); };  // See ProxyLoad.
+  // Called once for each connection. See ProxyLoad for both.
+  std::function<bool()> is_link_full = [] { return false; };
+  std::function<Duration()> get_link_interval = [] { return Duration(); };
   // Takes over a kDatagramStream connection. `flow_id` has a valid tag.
   std::function<void(AcceptedStream stream, const FlowId& flow_id)> adopt_datagram_stream;
   // Optional. An authenticated phone got no flow.

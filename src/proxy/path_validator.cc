@@ -1,13 +1,12 @@
 #include "proxy/path_validator.h"
 
+#include "protocol/address_token.h"
 #include "protocol/limits.h"
 
 namespace sigedge::proxy {
 namespace {
 
 constexpr Duration kValidationTimeout = 3s;
-// Bounds how long a phone can claim an address that it once had.
-constexpr Duration kMaxTokenLifetime = 10min;
 constexpr std::size_t kMaxHeldFramesPerFlow = kMaxFragmentCount + 8;
 constexpr std::size_t kMaxHeldFrameCount = 200'000;
 
@@ -147,7 +146,7 @@ std::uint64_t PathValidator::derive_token(MonotonicTime now, const Flow& flow,
                                           const PhonePath& candidate) const {
   ByteArray<16> buffer;
   ByteWriter writer(buffer);
-  writer.write_u64(now.time_since_epoch() / kMaxTokenLifetime);
+  writer.write_u64(now.time_since_epoch() / kPathTokenLifetime);
   writer.write_u16(candidate.address.port);
   writer.write_u8(static_cast<std::uint8_t>(candidate.transport));
   const Digest digest =

@@ -122,11 +122,11 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
                                    });
   };
   callbacks.is_worker_overloaded = [this] {
-    return !capacity_.admit_handshake() ||
-           std::ranges::any_of(workers_, [](const WorkerThread& worker) {
-             return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
-           });
+    return std::ranges::any_of(workers_, [](const WorkerThread& worker) {
+      return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
+    });
   };
+  callbacks.is_link_full = [this] { return !capacity_.admit_handshake(); };
   callbacks.get_link_interval = [this] { return capacity_.get_handshake_interval(); };
   callbacks.adopt_datagram_stream = [this](AcceptedStream stream, const FlowId& flow_id) {
     WorkerThread& worker = workers_[select_worker(get_shard(flow_id), workers_.size())];

@@ -1,5 +1,6 @@
 // The part of Worker that handles one datagram or one relayed frame.
 
+#include "protocol/address_token.h"
 #include "protocol/cell_map.h"
 #include "proxy/worker.h"
 
@@ -212,6 +213,13 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
     send_frames(flow, flow.path, flow.window.get_highest(), {*challenges.for_current_path});
   }
   if (response != nullptr) handle_path_response(flow, source, response->token);
+  // The grant's token answers the challenge of a first path. It never moves a flow.
+  if (const auto* proof = find_frame<AddressTokenFrame>(frames);
+      proof != nullptr && challenges.for_candidate && !flow.has_path &&
+      cluster_time_ - flow.get_creation_time() <= kPathTokenLifetime &&
+      verify_address_token(*view_.key_ring, flow.id, source.address.ip, proof->token)) {
+    handle_path_response(flow, source, challenges.for_candidate->token);
+  }
   if (challenges.for_candidate && !flow.is_validated_path(source)) {
     reply.emplace_back(*challenges.for_candidate);
   }

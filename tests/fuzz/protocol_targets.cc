@@ -70,9 +70,10 @@ FuzzTarget make_handshake_target() {
     std::ignore = find_preamble(input);
     check_round_trip(input, decode_flow_request, encode_flow_request);
     check_round_trip(input, decode_flow_response, encode_flow_response);
-    if (const std::optional<Preamble> preamble = decode_preamble(input)) {
-      SIGEDGE_CHECK(verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime) ==
-                    std::ranges::equal(input, renewal));
+    if (std::optional<Preamble> preamble = decode_preamble(input)) {
+      const bool is_valid = verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime);
+      preamble->home.reset();  // The proof does not cover it.
+      SIGEDGE_CHECK(is_valid == std::ranges::equal(encode_preamble(*preamble), renewal));
     }
   };
   return {"handshake",

@@ -11,9 +11,12 @@ constexpr std::size_t kMaxAmplification = 3;
 
 }  // namespace
 
-void DatagramChecker::record_flow(const FlowId& flow_id, const SecretKey& secret,
-                                  const Host& phone) {
-  flows_[flow_id] = {.secret = secret, .phone = &phone};
+void DatagramChecker::record_flow(const FlowGrant& grant, const SecretKey& secret,
+                                  const Host& phone, const IpAddress& handshake_ip) {
+  flows_[grant.flow_id] = {.secret = secret,
+                           .phone = &phone,
+                           .handshake_ip = handshake_ip,
+                           .address_token = grant.extension->address_token};
 }
 
 std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
@@ -64,6 +67,10 @@ void DatagramChecker::record_proxy_input(const Packet& packet) {
     path.received_sequence_numbers.insert(datagram.header.sequence_number);
     const auto* response = find_frame<PathResponseFrame>(datagram.frames);
     path.is_validated = response != nullptr && path.challenge_tokens.contains(response->token);
+    const FlowHistory& flow = flows_.at(datagram.header.flow_id);
+    const auto* proof = find_frame<AddressTokenFrame>(datagram.frames);
+    path.is_validated |= proof != nullptr && proof->token == flow.address_token &&
+                         packet.path.address.ip == flow.handshake_ip;
   }
 
   if (std::exchange(datagram.has_reached_proxy, true)) {

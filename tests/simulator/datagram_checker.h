@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "protocol/handshake_messages.h"
 #include "simulator/packet.h"
 
 namespace sigedge::simulator {
@@ -15,7 +16,8 @@ class DatagramChecker {
  public:
   explicit DatagramChecker(World& world) : world_(world) {}
 
-  void record_flow(const FlowId& flow_id, const SecretKey& secret, const Host& phone);
+  void record_flow(const FlowGrant& grant, const SecretKey& secret, const Host& phone,
+                   const IpAddress& handshake_ip);
   // Call once for each datagram that a phone or a proxy has sealed. Returns it decrypted.
   std::shared_ptr<Datagram> record_datagram(ByteView bytes);
 
@@ -35,12 +37,16 @@ class DatagramChecker {
     std::size_t sent_bytes = 0;
     absl::flat_hash_set<std::uint64_t> challenge_tokens;
     absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
-    bool is_validated = false;  // One of `challenge_tokens` has come back from this address.
+    // One of `challenge_tokens` has come back from this address, or the grant's token from the IP
+    // address to which that was sent.
+    bool is_validated = false;
   };
 
   struct FlowHistory {
     SecretKey secret;
     const Host* phone = nullptr;
+    IpAddress handshake_ip;
+    std::uint64_t address_token = 0;
     std::vector<ClientEpoch> client_epochs{ClientEpoch{}};
     absl::flat_hash_map<std::tuple<Direction, Epoch, ClientEpoch>, AeadKey> keys;
     absl::flat_hash_set<std::tuple<Direction, Epoch, ClientEpoch, std::uint64_t>> used_nonces;

@@ -41,6 +41,7 @@ struct FrameDescriber {
   std::string operator()(const KeepaliveFrame& /*frame*/) const { return "keepalive"; }
   std::string operator()(const UnavailableFrame& /*frame*/) const { return "unavailable"; }
   std::string operator()(const ResyncFrame& /*frame*/) const { return "resync"; }
+  std::string operator()(const AddressTokenFrame& /*frame*/) const { return "address_token"; }
   std::string operator()(const PathChallengeFrame& /*frame*/) const { return "path_challenge"; }
   std::string operator()(const PathResponseFrame& /*frame*/) const { return "path_response"; }
   std::string operator()(const CloseFrame& /*frame*/) const { return "close"; }

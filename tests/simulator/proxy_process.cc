@@ -64,11 +64,10 @@ void ProxyProcess::receive_packet(const Packet& packet) {
 }
 
 void ProxyProcess::handle_handshake(const Host& phone, const HandshakeCallback& send_result) {
-  establish_flow({.identity = phone.name, .ip = phone.address.ip},
-                 [this, &phone, send_result](const HandshakeResult& result) {
+  establish_flow({.identity = phone.name, .ip = phone.address.ip, .home = HomeRequest{}},
+                 [this, &phone, ip = phone.address.ip, send_result](const HandshakeResult& result) {
                    if (result.grant) {
-                     world_.datagram_checker.record_flow(result.grant->flow_id, result.secret,
-                                                         phone);
+                     world_.datagram_checker.record_flow(*result.grant, result.secret, phone, ip);
                    }
                    send_result(result);
                  });

@@ -50,6 +50,9 @@ class AccessNetwork {
   // Receives a bounded number of datagrams, and returns whether that emptied every socket.
   bool poll_sockets();
 
+  [[nodiscard]] IpAddress get_ip(std::size_t socket_index) const {
+    return sockets_[socket_index]->ip;
+  }
   [[nodiscard]] const FallbackStreams& get_streams() const { return streams_; }
   // With segmentation offload this is an upper bound, because the kernel counts packets.
   [[nodiscard]] std::uint64_t read_overflow_count() const;
@@ -59,6 +62,7 @@ class AccessNetwork {
     Socket(AccessNetwork& network, net::EventLoop& loop, net::UdpSocket udp_socket);
 
     net::UdpSocket socket;
+    IpAddress ip = socket.get_local_address().ip;
     SegmentingSender sender;
     net::DescriptorWatcher watcher;
   };

@@ -18,7 +18,9 @@ void HandshakePool::start_handshake(HandshakeJob job) {
   constexpr std::size_t kJobsPerWakeup = 16;
   Thread& thread = threads_[job_count_++ / kJobsPerWakeup % threads_.size()];
   net::EventLoop& loop = thread.loop_thread.get_loop();
-  loop.post([&thread, &loop, job = std::move(job)]() mutable {
+  const auto on_wait_change = job.access.on_wait_change;
+  on_wait_change(true);
+  loop.post([&thread, &loop, on_wait_change, job = std::move(job)]() mutable {
     job.options.create_tls_engine = [&thread, identity = std::move(job.identity)](
                                         const net::TlsContext& context,
                                         net::TlsSessionOptions options) {
@@ -33,7 +35,8 @@ void HandshakePool::start_handshake(HandshakeJob job) {
       thread.drivers.erase(driver);
     };
     driver->emplace(loop, job.proxy_address, std::move(job.options), job.preamble,
-                    std::move(finish_job), job.source_ip);
+                    std::move(finish_job), std::move(job.access));
+    on_wait_change(false);
   });
 }
 

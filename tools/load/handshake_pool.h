@@ -12,7 +12,7 @@ namespace sigedge::load {
 
 struct HandshakeJob {
   SocketAddress proxy_address;
-  IpAddress source_ip;
+  client::EmulatedAccess access;
   std::string identity;  // A SIP URI.
   client::HandshakeOptions options;
   Preamble preamble;

@@ -30,7 +30,11 @@ void HandshakeQueue::start_waiting_jobs() {
 
 bool HandshakeQueue::try_start_job(HandshakeJob& job) {
   if (!state_.context.descriptors->try_acquire()) return false;
-  job.source_ip = state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
+  if (!job.access.source_ip) {
+    job.access.source_ip =
+        state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
+  }
+  job.access.on_wait_change = [this](bool is_waiting) { active_count_ += is_waiting ? 1 : -1; };
   job.options.tls_context = state_.context.phone_credentials.tls_context;
   job.options.service_name = state_.context.service_name;
   ++running_count_;

@@ -30,6 +30,8 @@ class Nat {
   NatDecision filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index);
   void rebind_mappings();
 
+  // That of the latest mapping.
+  [[nodiscard]] std::size_t get_socket_index() const { return socket_index_; }
   [[nodiscard]] Duration get_timeout() const { return timeout_; }
   [[nodiscard]] Duration get_one_way_delay() const { return one_way_delay_; }
 

@@ -141,10 +141,11 @@ void PhoneFleet::run_due_work(MonotonicTime now) {
   const GeneratorSettings& settings = state_.scenario.generator;
   const std::size_t concurrency =
       std::max<std::size_t>(settings.connect_concurrency / settings.phone_thread_count, 1);
-  while (started_count_ < state_.phone_count && handshakes_.get_running_count() < concurrency &&
+  while (started_count_ < state_.phone_count && handshakes_.get_active_count() < concurrency &&
          started_count_ - ready_count_ < kConnectingPhonesPerHandshake * concurrency) {
     phones_[started_count_].nat = generate_nat();
-    start_client(started_count_++);
+    start_client(started_count_);
+    ++started_count_;
   }
 
   // A late generator must not cause retransmissions, which would make it later still. Uplink
@@ -349,13 +350,17 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   }
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
+       .access = {.source_ip = network_.get_ip(phone.nat.get_socket_index()),
+                  .one_way_delay = get_one_way_delay(current_index_),
+                  // A phone starts when a proxy could take its first flight.
+                  .has_connected = current_index_ == started_count_},
        .identity = get_identity(current_index_),
        .options = {.instance = get_instance(current_index_),
                    .waits_for_verdict =
                        state_.scenario.generator.is_batching() && has_latest_handshake_failed_,
                    .stops_at_verdict = is_admission_check,
                    .verdict_timeout = request.verdict_timeout},
-       .preamble = request.preamble,
+       .preamble = request.make_preamble(get_endpoint(current_index_)),
        .on_result = handle_result});
 }
 

@@ -126,6 +126,16 @@ TEST_F(AdmissionTest, RefusedPhonesReturnAtThePaceOfAFullLink) {
   EXPECT_LT(std::get<Refusal>(request_admission()).retry_after, 1s);
 }
 
+TEST_F(AdmissionTest, PhonesThatOneFullLinkRefusesReturnAtThePaceOfAllProxies) {
+  load_.link_interval = 25ms;
+  load_.is_link_full = true;
+  load_.saturated_fraction = 1.0 / 20;
+  Duration hint{};
+  for (int index = 0; index < 1000; ++index)
+    hint = std::get<Refusal>(request_admission()).retry_after;
+  EXPECT_EQ(hint, 1250ms);
+}
+
 TEST_F(AdmissionTest, ListenQueueOfAPauseCausesNoLongRetryHint) {
   // 83 handshakes arrive each second, during and after a pause of 7 s.
   load_.is_worker_overloaded = true;
