@@ -203,6 +203,8 @@ WorkerStatistics Worker::get_statistics() const {
   statistics.lost_proxy_count = peers_.count_lost_members();
   statistics.restored_hint_count = hints_.get_restored_count();
   for (const auto& [key_id, flow_count] : flow_counts_by_key_) {
+    if (get_key_cell(key_id) != view_.other_cells->get_local_id())
+      statistics.guest_flow_count += flow_count;
     if (view_.key_ring->get_key_state(key_id) == KeyState::kSuperseded) {
       statistics.old_key_flow_count += flow_count;
     }

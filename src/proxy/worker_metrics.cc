@@ -20,6 +20,7 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
     : flows_(registry.add_gauge("sigedge_flows", "Resident flows, as primary or standby.")),
       old_key_flows_(registry.add_gauge("sigedge_flows_with_old_key",
                                         "Resident flows whose cluster key is superseded.")),
+      guest_flows_(registry.add_gauge("sigedge_guest_flows", "Resident flows of other cells.")),
       replay_floors_(registry.add_gauge("sigedge_replay_floors",
                                         "Evicted flows whose highest sequence number is kept.")),
       trunks_(registry.add_gauge("sigedge_trunks", "Live trunks.")),
@@ -73,6 +74,7 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
                                        const WorkerIoStatistics& io) {
   flows_.set_value(worker.flow_count);
   old_key_flows_.set_value(worker.old_key_flow_count);
+  guest_flows_.set_value(worker.guest_flow_count);
   replay_floors_.set_value(worker.replay_floor_count);
   trunks_.set_value(worker.trunk_count);
   streams_.set_value(io.stream_count);

@@ -30,6 +30,7 @@ class WorkerMetrics {
  private:
   service::Gauge& flows_;
   service::Gauge& old_key_flows_;
+  service::Gauge& guest_flows_;
   service::Gauge& replay_floors_;
   service::Gauge& trunks_;
   service::Gauge& streams_;

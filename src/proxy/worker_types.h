@@ -80,6 +80,7 @@ struct WorkerStatistics {
   std::size_t lost_proxy_count = 0;
   std::size_t restored_hint_count = 0;
   std::size_t old_key_flow_count = 0;
+  std::size_t guest_flow_count = 0;
   ShedLevel shed_level = ShedLevel::kNothing;
   bool is_serving = false;  // It has a gateway for uplink messages.
 
