@@ -11,21 +11,17 @@ void LoadResults::merge_from(const LoadResults& other) {
 
 LoadClient::LoadClient(std::uint64_t client_index, const DataSet& data_set,
                        const std::shared_ptr<const PartitionMap>& map,
-                       const std::shared_ptr<const net::TlsContext>& tls_context,
-                       std::size_t worker_count)
+                       const std::shared_ptr<const net::TlsContext>& tls_context)
     : data_set_(data_set), random_(client_index), next_record_number_((client_index + 1) << 40) {
   thread_.run_and_wait([&] {
-    while (clients_.size() <= worker_count) {
-      clients_.emplace_back(thread_.get_loop(), tls_context).set_map(map);
-    }
+    client_.emplace(thread_.get_loop(), tls_context).set_map(map);
     timer_.emplace(thread_.get_loop(), [this] { start_due_operations(); }).start_periodic(1ms);
   });
 }
 
 bool LoadClient::is_connected() {
   bool has_quorum = false;
-  thread_.run_and_wait(
-      [&] { has_quorum = std::ranges::all_of(clients_, &store::StoreClient::has_write_quorum); });
+  thread_.run_and_wait([&] { has_quorum = client_->has_write_quorum(); });
   return has_quorum;
 }
 
@@ -63,10 +59,9 @@ void LoadClient::start_due_operations() {
 }
 
 void LoadClient::start_write(MonotonicTime due_at) {
-  store::StoreClient& client = clients_.front();
-  const ClusterTime created_at = client.get_clock().get_time(net::read_monotonic_time());
+  const ClusterTime created_at = client_->get_clock().get_time(net::read_monotonic_time());
   const SealedRecord record = generate_record(next_record_number_++, created_at);
-  client.write_record(record, [this, due_at, record](const Result<>& result) {
+  client_->write_record(record, [this, due_at, record](const Result<>& result) {
     constexpr Duration kPhoneRoundTripTime = 100ms;
     if (!result) {
       ++results_.failed_count;
@@ -81,7 +76,7 @@ void LoadClient::start_write(MonotonicTime due_at) {
 
 void LoadClient::start_read(MonotonicTime due_at, SealedRecord record) {
   const FlowId flow_id = record.flow_id;
-  clients_[1 + random_() % (clients_.size() - 1)].read_record(
+  client_->read_record(
       flow_id, [this, due_at, expected = std::move(record)](const store::ReadResult& result) {
         if (result && *result == expected) {
           results_.read_latency.add_value(net::read_monotonic_time() - due_at);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <random>
 
@@ -31,10 +30,9 @@ struct LoadResults {
 // the data set, because a takeover reads each record once.
 class LoadClient {
  public:
-  // One StoreClient writes, and `worker_count` others read.
   LoadClient(std::uint64_t client_index, const DataSet& data_set,
              const std::shared_ptr<const PartitionMap>& map,
-             const std::shared_ptr<const net::TlsContext>& tls_context, std::size_t worker_count);
+             const std::shared_ptr<const net::TlsContext>& tls_context);
   ~LoadClient() { thread_.stop(); }
 
   [[nodiscard]] bool is_connected();
@@ -57,7 +55,7 @@ class LoadClient {
   std::multimap<MonotonicTime, SealedRecord> new_records_;  // By the time of their read.
   LoadResults results_;
   net::LoopThread thread_{"load"};
-  std::deque<store::StoreClient> clients_;  // The first writes.
+  std::optional<store::StoreClient> client_;
   std::optional<net::Timer> timer_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -28,7 +29,6 @@ struct BenchmarkOptions {
   bool is_cold = false;
   std::size_t reads_per_write = 0;
   std::size_t proxy_count = 8;
-  std::size_t proxy_worker_count = 1;
   std::size_t store_count = 3;
   std::size_t store_worker_count = 8;
 };
@@ -94,8 +94,7 @@ class StoreBenchmark {
     const auto shared_map = std::make_shared<const PartitionMap>(map->value());
     return run_phase("connect", [&] {
       for (std::size_t index = 0; index < options_.proxy_count; ++index) {
-        clients_.emplace_back(index, data_set_, shared_map, admin->tls_context,
-                              options_.proxy_worker_count);
+        clients_.emplace_back(index, data_set_, shared_map, admin->tls_context);
       }
       const auto check_clients = [&]() -> Result<> {
         if (std::ranges::all_of(clients_, &LoadClient::is_connected)) return {};
@@ -252,8 +251,6 @@ int main(int argc, char** argv) {
   command.add_flag("--cold", options.is_cold,
                    "Evict the data set from the page cache before the steady phase");
   command.add_option("--proxies", options.proxy_count, "Threads that offer load")
-      ->check(CLI::PositiveNumber);
-  command.add_option("--proxy-workers", options.proxy_worker_count, "Reading clients of each")
       ->check(CLI::PositiveNumber);
   command.add_option("--stores", options.store_count, "In three zones")->check(CLI::Range(3, 192));
   command.add_option("--store-workers", options.store_worker_count,

@@ -15,13 +15,13 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
   trunk_hubs_.emplace(1, workers_.size(), workers_.front().thread.get_loop(), node.get_metrics());
+  start_store_hub(node);
   trunk_connector_.emplace(trunk_hubs_->get_hub(0), node.get_tls_context());
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
-    WorkerContext context{config,       node,
-                          epoch,        capacity_,
-                          *trunk_hubs_, *trunk_connector_,
-                          diagnostics_, hint_thread_.get_loop()};
+    WorkerContext context{config,      node,         epoch,
+                          capacity_,   *trunk_hubs_, *trunk_connector_,
+                          *store_hub_, diagnostics_, hint_thread_.get_loop()};
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
@@ -37,26 +37,15 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   handshake_thread_.enable_monitoring();
   handshake_thread_.run_and_wait([&] {
     net::EventLoop& loop = handshake_thread_.get_loop();
-    handshake_store_.emplace(loop, node.get_tls_context());
+    handshake_store_.emplace(loop, *store_hub_);
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
                                make_handshake_callbacks(), node.get_metrics());
     if (sockets.tls_listener) handshake_service_->add_listener(std::move(sockets.tls_listener));
-    service::Gauge& unreachable_stores = node.get_metrics().add_gauge(
-        "sigedge_unreachable_stores", "Stores of the partition map that do not answer this proxy.");
-    service::Gauge& unwritable_partitions = node.get_metrics().add_gauge(
-        "sigedge_unwritable_partitions", "Partitions for which this proxy has no write quorum.");
-    write_quorum_timer_.emplace(loop, [this, &unreachable_stores, &unwritable_partitions] {
-      const store::StoreAccess access = handshake_store_->get_store_access();
-      unreachable_stores.set_value(access.unreachable_store_count);
-      unwritable_partitions.set_value(access.unwritable_partition_count);
-      has_write_quorum_ =
-          handshake_store_->get_clock().is_set() && handshake_store_->has_write_quorum();
-    });
-    write_quorum_timer_->start_periodic(Worker::kTickInterval);
   });
   std::vector<net::LoopThread*> threads;
   for (WorkerThread& worker : workers_) threads.push_back(&worker.thread);
+  threads.push_back(&store_thread_);
   trunk_hubs_->share_threads(std::move(threads));
   set_view(view);
 }
@@ -65,16 +54,32 @@ ProxyThreads::~ProxyThreads() {
   handshake_thread_.stop();
   trunk_hubs_->stop_threads();
   for (WorkerThread& worker : workers_) worker.thread.stop();
+  store_thread_.stop();
+}
+
+void ProxyThreads::start_store_hub(service::Node& node) {
+  service::Gauge& unreachable_stores = node.get_metrics().add_gauge(
+      "sigedge_unreachable_stores", "Stores of the partition map that do not answer this proxy.");
+  service::Gauge& unwritable_partitions = node.get_metrics().add_gauge(
+      "sigedge_unwritable_partitions", "Partitions for which this proxy has no write quorum.");
+  store_thread_.enable_monitoring();
+  store_thread_.run_and_wait([&] {
+    store_hub_.emplace(store_thread_.get_loop(), node.get_tls_context());
+    store_metrics_timer_.emplace(store_thread_.get_loop(), [&] {
+      const store::StoreAccess access = store_hub_->get_store_access();
+      unreachable_stores.set_value(access.unreachable_store_count);
+      unwritable_partitions.set_value(access.unwritable_partition_count);
+    });
+    store_metrics_timer_->start_periodic(Worker::kTickInterval);
+  });
 }
 
 void ProxyThreads::set_view(const ClusterView& view) {
+  store_hub_->set_map(view.partition_map, view.store_list);
   for (WorkerThread& worker : workers_) {
     worker.thread.get_loop().post([&worker, view] { worker.runtime->set_view(view); });
   }
-  handshake_thread_.get_loop().post([this, issuer_view = make_issuer_view(view),
-                                     partition_map = view.partition_map,
-                                     store_list = view.store_list] {
-    handshake_store_->set_map(partition_map, store_list);
+  handshake_thread_.get_loop().post([this, issuer_view = make_issuer_view(view)] {
     issuer_view_ = issuer_view;
     apply_issuer_view();
   });
@@ -90,7 +95,7 @@ void ProxyThreads::start_drain() {
 ThreadStatus ProxyThreads::get_status() const {
   auto state = WorkerState::kDrained;
   for (const WorkerThread& worker : workers_) state = std::min(state, worker.runtime->get_state());
-  return {state, epoch_.get_epoch(), has_write_quorum_};
+  return {state, epoch_.get_epoch(), store_hub_->has_write_quorum()};
 }
 
 // Runs on the first worker, whose trunks tell it which proxies a grant should omit.
@@ -114,7 +119,7 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
     if (!clock.is_set()) return std::nullopt;
     return clock.get_time(net::read_monotonic_time());
   };
-  callbacks.has_store_quorum = [this] { return handshake_store_->has_write_quorum(); };
+  callbacks.has_store_quorum = [this] { return store_hub_->has_write_quorum(); };
   callbacks.write_record = [this](SealedRecord record, std::function<void(bool)> on_complete) {
     handshake_store_->write_record(std::move(record),
                                    [on_complete = std::move(on_complete)](const Result<>& result) {

@@ -15,9 +15,9 @@ struct ProxySockets {
   net::FileDescriptor tls_listener;  // May be empty.
 };
 
-// A proxy's worker threads, its trunk and handshake threads and the writer of its hints. They share
-// no mutable state except the epoch, the capacity and the trunks' queues, and receive everything
-// else as posted tasks. Call every method on the main thread.
+// A proxy's worker threads, its trunk, store and handshake threads and the writer of its hints.
+// They share no mutable state except the epoch, the capacity and the trunks' queues, and receive
+// everything else as posted tasks. Call every method on the main thread.
 class ProxyThreads {
  public:
   // The reference arguments must outlive the object.
@@ -42,6 +42,7 @@ class ProxyThreads {
     std::optional<WorkerRuntime> runtime;
   };
 
+  void start_store_hub(service::Node& node);
   void set_route_planner(std::shared_ptr<const RoutePlanner> planner);
   void apply_issuer_view();
   HandshakeCallbacks make_handshake_callbacks();
@@ -51,16 +52,17 @@ class ProxyThreads {
   CapacityMonitor capacity_;
   control::PhoneDiagnostics diagnostics_;
   net::LoopThread hint_thread_{"hint-writer"};
+  net::LoopThread store_thread_{"store-client"};
+  std::optional<store::StoreHub> store_hub_;
+  std::optional<net::Timer> store_metrics_timer_;
   std::deque<WorkerThread> workers_;
   std::optional<trunk::TrunkHubs> trunk_hubs_;
   std::optional<TrunkConnector> trunk_connector_;
   net::LoopThread handshake_thread_{"handshake-io"};
-  std::optional<store::StoreClient> handshake_store_;
+  std::optional<store::StoreHandle> handshake_store_;
   std::optional<HandshakeService> handshake_service_;
   IssuerView issuer_view_;
   std::shared_ptr<const RoutePlanner> worker_route_planner_;
-  std::optional<net::Timer> write_quorum_timer_;
-  std::atomic<bool> has_write_quorum_ = false;
 };
 
 }  // namespace sigedge::proxy

@@ -35,7 +35,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
     : context_(context),
       worker_index_(worker_index),
       metrics_(context.node.get_metrics()),
-      store_(loop, context.node.get_tls_context()),
+      store_(loop, context.store_hub),
       lifecycle_(make_worker_options(context.config.worker, worker_index), store_.get_clock(),
                  get_system_random(), *this),
       socket_(loop, std::move(sockets), make_socket_callbacks()),
@@ -59,7 +59,6 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
 }
 
 void WorkerRuntime::set_view(const ClusterView& view) {
-  store_.set_map(view.partition_map, view.store_list);
   lifecycle_.set_view(view.worker);
   trunk_addresses_ = view.trunk_addresses;
   if (lifecycle_.get_worker() == nullptr) return;

@@ -16,7 +16,7 @@
 #include "proxy/worker_lifecycle.h"
 #include "proxy/worker_metrics.h"
 #include "service/node.h"
-#include "store/store_client.h"
+#include "store/store_hub.h"
 #include "trunk/trunk_hubs.h"
 
 namespace sigedge::proxy {
@@ -29,6 +29,7 @@ struct WorkerContext {
   CapacityMonitor& capacity;
   trunk::TrunkHubs& trunk_hubs;
   TrunkConnector& trunk_connector;
+  store::StoreHub& store_hub;
   control::PhoneDiagnostics& diagnostics;
   net::EventLoop& hint_writer_loop;
   // Optional. Receives each new Worker::get_route_planner(), on the worker's thread.
@@ -83,7 +84,7 @@ class WorkerRuntime final : private WorkerOutput {
   clockid_t cpu_clock_ = 0;  // Of its own thread, which may run several workers or none.
   TrunkAddresses trunk_addresses_;
   WorkerMetrics metrics_;
-  store::StoreClient store_;
+  store::StoreHandle store_;
   WorkerLifecycle lifecycle_;
   PhoneSocket socket_;
   PhoneStreams streams_;

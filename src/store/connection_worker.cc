@@ -145,7 +145,7 @@ void ConnectionWorker::dispatch_request(ConnectionId connection_id, std::optiona
   if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
     handle_reads(connection_id, *request, *reads);
   } else if (std::holds_alternative<WriteRequest>(request->body)) {
-    if (!writes_.add_write({connection_id, *std::move(request)}))
+    if (!writes_.add_write(net::read_monotonic_time(), {connection_id, *std::move(request)}))
       metrics_.request_queue_drops.increment();
   } else if (std::holds_alternative<FetchRequest>(request->body)) {
     submit_queries({{connection_id, *std::move(request)}});

@@ -1,18 +1,14 @@
 #include "store/disk_storage.h"
 
-#include <thread>
-
 #include "service/log.h"
 
 namespace sigedge::store {
 namespace {
 
-// 86 million records take 3 hours, which is half of their default lifetime.
-constexpr std::size_t kScrubbedRecordsPerSecond = 8192;
+// A scrub takes at most half of the records' default lifetime.
+constexpr Duration kMaxScrubDuration = 3h;
+constexpr std::uint64_t kMinScrubbedRecordsPerSecond = 1024;
 constexpr std::uintmax_t kMaxReserveDivisor = 20;
-// A sync has a fixed CPU cost however few records it covers, so a fast disk's sync rate is limited.
-// The first commit after an idle period does not wait.
-constexpr Duration kMinCommitInterval = 4ms;
 
 std::filesystem::path get_quarantine_path(const std::string& data_directory) {
   return std::filesystem::path(data_directory) / "quarantine";
@@ -68,11 +64,9 @@ Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
 
 void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
   commit_thread_.get_loop().post([this, commit = std::move(commit)] {
-    std::this_thread::sleep_for(commit_started_at_ + kMinCommitInterval -
-                                net::read_monotonic_time());
-    commit_started_at_ = net::read_monotonic_time();
+    const MonotonicTime started_at = net::read_monotonic_time();
     const bool is_durable = run_commit(*commit);
-    on_commit_(is_durable, net::read_monotonic_time() - commit_started_at_);
+    on_commit_(is_durable, net::read_monotonic_time() - started_at);
   });
 }
 
@@ -93,10 +87,12 @@ bool DiskStorage::run_commit(const Commit& commit) {
 
 void DiskStorage::scrub_records() {
   repeat_failed_read();
+  const std::uint64_t max_count = std::max(
+      kMinScrubbedRecordsPerSecond, database_->estimate_entry_count() / (kMaxScrubDuration / 1s));
   std::size_t record_count = 0;
   const FlowId first = std::exchange(scrub_position_, {});
   const DatabaseResult<> scanned = database_->scan_records(first, [&](const SealedRecord& record) {
-    if (++record_count <= kScrubbedRecordsPerSecond) return true;
+    if (++record_count <= max_count) return true;
     scrub_position_ = record.flow_id;
     return false;
   });

@@ -52,7 +52,6 @@ class DiskStorage final : public Storage {
   std::atomic<int> failed_repeat_count_ = 0;
   std::atomic<std::uint64_t> free_byte_count_ = UINT64_MAX;
   FlowId scrub_position_;
-  MonotonicTime commit_started_at_;
   net::LoopThread commit_thread_{"store-commit"};
   net::LoopThread scrub_thread_{"store-scrub"};
   std::optional<net::Timer> scrub_timer_;

@@ -9,10 +9,13 @@ constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxHealthyDelay = 1s;
 
 // After a burst, operations wait for others to share their packets, unless a batch is full
-// (journal/1343-cheaper-stores.md).
+// (journal/1481-one-store-client.md).
 constexpr Duration kFlushInterval = 8ms;
 constexpr int kFlushBurstCount = 8;
-constexpr std::size_t kFullBatchSize = 16;
+constexpr std::size_t kFullBatchSize = 128;
+// Fewer writes wait for a read's packet, or until this long before the store's next commit.
+constexpr std::size_t kUrgentWriteCount = 16;
+constexpr Duration kCommitLead = 4ms;
 
 constexpr Duration kMinRetryScanInterval = 5ms;
 // Keeps the scans below about 5% of the thread's time, however many operations wait.
@@ -43,7 +46,8 @@ void QuorumClient::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap
 void QuorumClient::write_record(MonotonicTime now, SealedRecord record, WriteCallback callback) {
   start_operation(now, {.record = std::move(record),
                         .callback = std::move(callback),
-                        .deadline = now + kOperationTimeout});
+                        .deadline = now + kOperationTimeout,
+                        .may_wait_for_commit = write_rate_.add_write(now)});
 }
 
 void QuorumClient::read_record(MonotonicTime now, const FlowId& flow_id, ReadCallback callback) {
@@ -61,17 +65,16 @@ void QuorumClient::handle_timeout(MonotonicTime now) {
   for (Operation& operation : std::exchange(refused_, {})) {
     invoke_callback(operation, Outcome::kUnavailable);
   }
-  if (now >= next_flush_at_ && std::exchange(has_unsent_batch_, false)) {
-    next_flush_at_ =
-        std::max(next_flush_at_, now - kFlushBurstCount * kFlushInterval) + kFlushInterval;
-    for (NodeIndex node = 0; node < links_.get_node_count(); ++node) flush_batch(now, node);
-  }
+  flush_due_batches(now);
 }
 
 MonotonicTime QuorumClient::get_next_deadline() const {
   if (!refused_.empty()) return {};
-  return std::min({next_link_check_at_, operations_.empty() ? kNoDeadline : next_retry_at_,
-                   has_unsent_batch_ ? next_flush_at_ : kNoDeadline});
+  MonotonicTime deadline =
+      std::min(next_link_check_at_, operations_.empty() ? kNoDeadline : next_retry_at_);
+  for (const Batch& batch : batches_)
+    deadline = std::min({deadline, batch.due_at, batch.is_urgent ? next_flush_at_ : kNoDeadline});
+  return deadline;
 }
 
 bool QuorumClient::has_write_quorum(MonotonicTime now) const {
@@ -138,8 +141,10 @@ TimeLabel QuorumClient::get_time_label(MonotonicTime now) const {
 
 void QuorumClient::add_time_sample(MonotonicTime now, NodeIndex node, ClusterTime time,
                                    TimeLabel label) {
-  clock_.add_sample(now, std::hash<std::string>()(links_.get_map()->nodes[node].name), time);
+  const std::uint64_t source_id = std::hash<std::string>()(links_.get_map()->nodes[node].name);
   const Duration offset = compute_offset(now, time);
+  clock_.add_sample(now, source_id, time);
+  if (on_time_sample_) on_time_sample_(source_id, offset);
   if (!do_clocks_agree(compute_offset(now, clock_.get_time(now)), offset)) return;
   if (label.get_generation_number() == time_label_.get_generation_number()) {
     // A reply omits the signatures that the request had.
@@ -153,11 +158,15 @@ void QuorumClient::add_time_sample(MonotonicTime now, NodeIndex node, ClusterTim
 }
 
 void QuorumClient::start_operation(MonotonicTime now, Operation operation) {
-  if (operations_.size() >= kMaxOperationCount) return refused_.push_back(std::move(operation));
-  if (operations_.empty()) next_retry_at_ = now + ReadDelayEstimator::kMinHedgeDelay;
+  const bool is_write = std::holds_alternative<WriteCallback>(operation.callback);
+  if (operations_.size() >= kMaxOperationCount * (is_write ? 2 : 1))
+    return refused_.push_back(std::move(operation));
+  if (operations_.empty()) next_retry_at_ = kNoDeadline;
   operation.next_round_at = now + kRoundInterval;
   const auto entry = operations_.emplace_hint(operations_.end(), next_id_++, std::move(operation));
   ask_replicas(now, entry->first, entry->second);
+  entry->second.may_wait_for_commit = false;
+  next_retry_at_ = std::min(next_retry_at_, std::max(get_retry_time(entry->second), min_retry_at_));
 }
 
 bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& operation) {
@@ -182,10 +191,13 @@ bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& oper
   return operation.asked != asked_before;
 }
 
-bool QuorumClient::should_ask_again(MonotonicTime now, const Operation& operation) const {
+MonotonicTime QuorumClient::get_retry_time(const Operation& operation) const {
   const NodeIndex node = operation.last_asked;
-  return std::holds_alternative<WriteCallback>(operation.callback) || !operation.pending[node] ||
-         now >= links_.get_link(node).read_delay.get_hedge_time(operation.last_asked_at);
+  if (!operation.pending[node]) return {};
+  return std::min(operation.deadline,
+                  std::holds_alternative<WriteCallback>(operation.callback)
+                      ? operation.next_round_at
+                      : links_.get_link(node).read_delay.get_hedge_time(operation.last_asked_at));
 }
 
 void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id,
@@ -194,7 +206,6 @@ void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id
   operation.last_asked_at = std::max(now, next_flush_at_);
   operation.asked.set(node);
   operation.pending.set(node);
-  has_unsent_batch_ = true;
   Batch& batch = batches_[node];
   if (std::holds_alternative<WriteCallback>(operation.callback)) {
     batch.writes.ids.push_back(id);
@@ -203,9 +214,25 @@ void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id
     batch.reads.ids.push_back(id);
     batch.reads.flow_ids.push_back(operation.record.flow_id);
   }
+  if (!operation.may_wait_for_commit || batch.writes.ids.size() >= kUrgentWriteCount) {
+    batch.is_urgent = true;
+  } else if (batch.due_at == kNoDeadline) {
+    batch.due_at = get_next_commit_time(now, links_.get_link(node).clock_offset + kCommitLead);
+  }
   const std::size_t batch_size = batch.writes.ids.size() + batch.reads.ids.size();
   if (batch_size == kFullBatchSize) next_flush_at_ = std::min(next_flush_at_, now);
   if (batch_size == kMaxBatchSize) flush_batch(now, node);
+}
+
+void QuorumClient::flush_due_batches(MonotonicTime now) {
+  const bool may_flush = now >= next_flush_at_ && std::ranges::any_of(batches_, &Batch::is_urgent);
+  if (may_flush)
+    next_flush_at_ =
+        std::max(next_flush_at_, now - kFlushBurstCount * kFlushInterval) + kFlushInterval;
+  for (NodeIndex node = 0; node < links_.get_node_count(); ++node) {
+    if ((may_flush && batches_[node].is_urgent) || now >= batches_[node].due_at)
+      flush_batch(now, node);
+  }
 }
 
 void QuorumClient::flush_batch(MonotonicTime now, NodeIndex node) {
@@ -238,7 +265,8 @@ void QuorumClient::handle_result(MonotonicTime now, NodeIndex node, OperationRes
 }
 
 void QuorumClient::retry_operations(MonotonicTime now) {
-  next_retry_at_ =
+  next_retry_at_ = kNoDeadline;
+  min_retry_at_ =
       now + std::max(kMinRetryScanInterval, std::ssize(operations_) * kScanIntervalPerOperation);
   std::vector<RequestId> failed_ids;
   for (auto& [id, operation] : operations_) {
@@ -247,12 +275,13 @@ void QuorumClient::retry_operations(MonotonicTime now) {
       failed_ids.push_back(id);
       continue;
     }
-    if (should_ask_again(now, operation) && !ask_replicas(now, id, operation) &&
+    if (now >= get_retry_time(operation) && !ask_replicas(now, id, operation) &&
         now >= operation.next_round_at) {
       operation.next_round_at = now + kRoundInterval;
       operation.asked = operation.votes | operation.pending;
       ask_replicas(now, id, operation);
     }
+    next_retry_at_ = std::min(next_retry_at_, std::max(get_retry_time(operation), min_retry_at_));
   }
   for (const RequestId id : failed_ids)
     finish_operation(operations_.find(id), Outcome::kUnavailable);

@@ -6,6 +6,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/store_list.h"
 #include "store/store_links.h"
+#include "store/write_rate.h"
 
 namespace sigedge::store {
 
@@ -17,6 +18,8 @@ using ReadResult = Result<SealedRecord, ReadError>;
 using ReadCallback = std::function<void(ReadResult result)>;
 // Success means that the record is on disk on 2 of its 3 replicas (P1).
 using WriteCallback = std::function<void(Result<> result)>;
+// Receives each sample of a client's clock, as an offset from the monotonic clock.
+using TimeCallback = std::function<void(std::uint64_t source_id, Duration offset)>;
 
 struct StoreAccess {
   std::uint16_t unreachable_store_count = 0;  // Of the map's stores that are not lost.
@@ -30,7 +33,7 @@ struct StoreAccess {
 // from inside write_record() or read_record(). A callback may start further operations.
 class QuorumClient final : private LinkObserver {
  public:
-  // Operations beyond this many fail without a request.
+  // While so many operations wait, a read fails without a request, and at twice as many a write.
   static constexpr std::size_t kMaxOperationCount = 65'536;
 
   // `output` must outlive the client.
@@ -42,6 +45,8 @@ class QuorumClient final : private LinkObserver {
   void set_store_list(std::shared_ptr<const StoreList> store_list) {
     store_list_ = std::move(store_list);
   }
+
+  void set_time_callback(TimeCallback callback) { on_time_sample_ = std::move(callback); }
 
   // Requires record.get_size() <= kMaxRecordSize.
   void write_record(MonotonicTime now, SealedRecord record, WriteCallback callback);
@@ -67,6 +72,7 @@ class QuorumClient final : private LinkObserver {
     SealedRecord record;  // A read uses only the flow ID.
     std::variant<ReadCallback, WriteCallback> callback;
     MonotonicTime deadline;
+    bool may_wait_for_commit = false;
     NodeIndex last_asked = 0;
     MonotonicTime last_asked_at;
     MonotonicTime next_round_at;  // When to ask the replicas that refused again.
@@ -79,6 +85,8 @@ class QuorumClient final : private LinkObserver {
   struct Batch {
     WriteRequest writes;
     ReadRequest reads;
+    bool is_urgent = false;              // It is sent at `next_flush_at_`.
+    MonotonicTime due_at = kNoDeadline;  // For the store's next commit.
   };
 
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
@@ -91,8 +99,10 @@ class QuorumClient final : private LinkObserver {
   void start_operation(MonotonicTime now, Operation operation);
   // Asks replicas that have not been asked in this round. Returns false if there is none.
   bool ask_replicas(MonotonicTime now, RequestId id, Operation& operation);
-  [[nodiscard]] bool should_ask_again(MonotonicTime now, const Operation& operation) const;
+  // Returns when retry_operations() may have to act on `operation`.
+  [[nodiscard]] MonotonicTime get_retry_time(const Operation& operation) const;
   void queue_request(MonotonicTime now, NodeIndex node, RequestId id, Operation& operation);
+  void flush_due_batches(MonotonicTime now);
   void flush_batch(MonotonicTime now, NodeIndex node);
   void handle_result(MonotonicTime now, NodeIndex node, OperationResult& result);
   void retry_operations(MonotonicTime now);
@@ -102,17 +112,19 @@ class QuorumClient final : private LinkObserver {
   StoreLinks links_;
   std::shared_ptr<const StoreList> store_list_;
   ClusterClock clock_;
+  TimeCallback on_time_sample_;
   TimeLabel time_label_{.generation =
                             TimeGeneration()};  // Of the latest reply that agreed with `clock_`.
   Duration labelled_offset_{};                  // Of that reply.
   std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
   std::vector<Batch> batches_;  // By NodeIndex.
-  bool has_unsent_batch_ = false;
+  WriteRate write_rate_;
   MonotonicTime next_flush_at_;
   Operations operations_;
   std::vector<Operation> refused_;  // They exceeded kMaxOperationCount.
   RequestId next_id_ = 1;
   MonotonicTime next_retry_at_ = kNoDeadline;
+  MonotonicTime min_retry_at_;
   MonotonicTime next_link_check_at_;
 };
 

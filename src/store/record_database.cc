@@ -254,6 +254,12 @@ DatabaseResult<> RecordDatabase::scan_records(
   return {};
 }
 
+std::uint64_t RecordDatabase::estimate_entry_count() const {
+  std::uint64_t count = 0;
+  database_->GetAggregatedIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &count);
+  return count;
+}
+
 DatabaseResult<> RecordDatabase::write_commit(const Commit& commit) {
   const rocksdb::Status status =
       commit.expired_segment ? delete_segment(*commit.expired_segment) : write_batch(commit);

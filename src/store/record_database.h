@@ -51,6 +51,8 @@ class RecordDatabase {
   // Visits the records from `first` on, in order, until `visit_record` returns false.
   DatabaseResult<> scan_records(const FlowId& first,
                                 const std::function<bool(SealedRecord&)>& visit_record) const;
+  // Counts records and digests.
+  [[nodiscard]] std::uint64_t estimate_entry_count() const;
   // After an error, the database must be opened again before the next write.
   DatabaseResult<> write_commit(const Commit& commit);
 

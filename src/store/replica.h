@@ -4,6 +4,7 @@
 #include "store/copy_sender.h"
 #include "store/store_clock.h"
 #include "store/synchronizer.h"
+#include "store/write_rate.h"
 
 namespace sigedge::store {
 
@@ -45,7 +46,7 @@ struct ReplicaCounters {
 // thread-safe.
 class Replica final : private LinkObserver {
  public:
-  static constexpr Duration kTickInterval = 50ms;
+  static constexpr Duration kTickInterval = kCommitInterval;
   // After an outage of shared storage, all replicas find within this time that they can read again.
   static constexpr Duration kMinPeerIntactTime = 10s;
 

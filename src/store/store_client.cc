@@ -2,8 +2,10 @@
 
 namespace sigedge::store {
 
-StoreClient::StoreClient(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context)
-    : channels_(loop, std::move(tls_context), [this] { flush_task_.schedule(); }),
+StoreClient::StoreClient(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
+                         net::Task after_change)
+    : after_change_(std::move(after_change)),
+      channels_(loop, std::move(tls_context), [this] { flush_task_.schedule(); }),
       client_(channels_),
       flush_task_(loop, [this] { handle_timeout(); }),
       timer_(loop, [this] { handle_timeout(); }) {
@@ -37,6 +39,7 @@ StoreAccess StoreClient::get_store_access() const {
 
 void StoreClient::handle_timeout() {
   client_.handle_timeout(net::read_monotonic_time());
+  after_change_();
   const MonotonicTime deadline = client_.get_next_deadline();
   if (timer_.is_armed() && timer_deadline_ <= deadline) return;
   timer_deadline_ = deadline;

@@ -11,12 +11,17 @@ namespace sigedge::store {
 class StoreClient {
  public:
   // The certificate of `tls_context` must have the role of a proxy or an administrator.
-  StoreClient(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context);
+  // `after_change` runs in each iteration in which has_write_quorum() may have changed.
+  StoreClient(
+      net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
+      net::Task after_change = [] {});
 
   // Pass each view of ControlClient::watch_partition_map(), with its get_store_list(). All methods
   // are as in QuorumClient.
   void set_map(std::shared_ptr<const PartitionMap> map,
                std::shared_ptr<const StoreList> store_list = {});
+
+  void set_time_callback(TimeCallback callback) { client_.set_time_callback(std::move(callback)); }
 
   void write_record(SealedRecord record, WriteCallback callback);
   void read_record(const FlowId& flow_id, ReadCallback callback);
@@ -29,6 +34,7 @@ class StoreClient {
  private:
   void handle_timeout();
 
+  net::Task after_change_;
   StoreChannels channels_;
   QuorumClient client_;
   net::DeferredTask flush_task_;

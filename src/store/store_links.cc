@@ -48,6 +48,7 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
     link.state = LinkState::kUp;
     link.status = status->status;
     link.time_label = status->label;
+    link.clock_offset = compute_offset(reply->request_sent_at, status->time);
     link.copy_status = status->copy_status;
     link.map_version = reply->map_version;
     newer_map = status->map;

@@ -42,6 +42,7 @@ struct StoreLink {
   ReplicaStatus status;
   std::uint64_t map_version = 0;
   TimeLabel time_label;
+  Duration clock_offset{};  // Of the store's time when a request arrives, from the time of sending.
   std::optional<CopyStatus> copy_status;
   std::shared_ptr<const PartitionMap> map;  // Only a store keeps its peers' maps.
   std::uint64_t saved_map_version = 0;      // From the latest SavedMapReply on the connection.

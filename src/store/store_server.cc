@@ -46,13 +46,16 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
       replica_(net::read_monotonic_time(), net::read_wall_time(),
                make_replica_options(config, node), state, storage_, peer_channels_, *this),
       guest_pacer_(config.guest_records_per_s),
-      tick_timer_(loop_,
-                  [this] {
-                    const MonotonicTime now = net::read_monotonic_time();
-                    replica_.set_wall_time(now, net::read_wall_time());
-                    replica_.handle_tick(now);
-                    publish_snapshot();
-                  }),
+      tick_timer_(
+          loop_,
+          [this] {
+            writes_.flush_writes();
+            const MonotonicTime now = net::read_monotonic_time();
+            replica_.set_wall_time(now, net::read_wall_time());
+            replica_.handle_tick(now);
+            publish_snapshot();
+            tick_timer_.start_at(get_next_commit_time(now, replica_.get_snapshot().clock_offset));
+          }),
       readers_(config.reader_count),
       writes_(loop_, [this](std::vector<ReceivedRequest> writes) {
         replica_.handle_requests(net::read_monotonic_time(), std::move(writes));
@@ -61,7 +64,7 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
   peer_channels_.set_links(replica_.get_links());
   set_cell_map(*node.get_cell_map());
   publish_snapshot();
-  tick_timer_.start_periodic(Replica::kTickInterval);
+  tick_timer_.start_after(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(node.get_tls_context(), control.get_record_server(),
                           config.batch_interval, storage_, snapshot_, cell_map_, guest_pacer_,

@@ -15,31 +15,33 @@ class WriteBatcherTest : public testing::Test {
  protected:
   void add_writes(std::size_t count) {
     for (std::size_t index = 0; index < count; ++index)
-      ASSERT_TRUE(batcher_.add_write(make_write(0)));
+      ASSERT_TRUE(batcher_.add_write(start_time_, make_write(0)));
   }
 
+  const MonotonicTime start_time_ = net::read_monotonic_time();
   net::EventLoop loop_;
   std::vector<std::size_t> batch_sizes_;
   WriteBatcher batcher_{loop_,
                         [this](const auto& writes) { batch_sizes_.push_back(writes.size()); }};
 };
 
-TEST_F(WriteBatcherTest, OnlyAWriteAfterAnIdleIntervalOrAFullBatchSkipsTheWait) {
-  const MonotonicTime start_time = net::read_monotonic_time();
-  add_writes(1);
+TEST_F(WriteBatcherTest, OnlyInfrequentWritesAndFullBatchesSkipTheWait) {
+  add_writes(10);
   loop_.run_once();
   add_writes(2);
-  ASSERT_EQ(batch_sizes_.size(), 1);
-  ASSERT_TRUE(loop_.run_until([&] { return batch_sizes_.size() == 2; }, 30s));
-  EXPECT_GE(net::read_monotonic_time() - start_time, WriteBatcher::kInterval);
-  add_writes(WriteBatcher::kFullRecordCount);
   loop_.run_once();
-  EXPECT_EQ(batch_sizes_, (std::vector<std::size_t>{1, 2, WriteBatcher::kFullRecordCount}));
+  ASSERT_EQ(batch_sizes_.size(), 1);
+  const MonotonicTime flush_time = net::read_monotonic_time();
+  batcher_.flush_writes();
+  add_writes(WriteBatcher::kFullRecordCount);
+  ASSERT_TRUE(loop_.run_until([&] { return batch_sizes_.size() == 3; }, 30s));
+  EXPECT_GE(net::read_monotonic_time() - flush_time, WriteBatcher::kMinInterval);
+  EXPECT_EQ(batch_sizes_, (std::vector<std::size_t>{10, 2, WriteBatcher::kFullRecordCount}));
 }
 
 TEST_F(WriteBatcherTest, RefusesWritesPastItsLimit) {
   add_writes(WriteBatcher::kMaxRecordCount);
-  EXPECT_FALSE(batcher_.add_write(make_write(0)));
+  EXPECT_FALSE(batcher_.add_write(net::read_monotonic_time(), make_write(0)));
   loop_.run_once();
   add_writes(1);
 }
@@ -79,9 +81,25 @@ class BatchingTest : public testing::Test, public TestCluster {
 TEST_F(BatchingTest, ReadsShareRequestsOnlyAtAHighRate) {
   EXPECT_EQ(count_requests(100, 10ms), 100);
   EXPECT_LT(count_requests(400, kStep), 120);
-  EXPECT_GE(count_requests(10, kStep, /*count=*/16), 10) << "a full batch does not wait";
+  EXPECT_GE(count_requests(10, kStep, /*count=*/128), 10) << "a full batch does not wait";
   run_for(20ms);
-  EXPECT_EQ(found_count_, 100 + 400 + 160);
+  EXPECT_EQ(found_count_, 100 + 400 + 1280);
+}
+
+TEST_F(BatchingTest, FrequentWritesAreSentJustBeforeEachCommitTime) {
+  std::vector<ClusterTime> send_times;
+  for (int step = 0; step < 500; ++step) {
+    if (step % 5 == 0) client.write_record(now, make_record(), [](const Result<>&) {});
+    client.handle_timeout(now);
+    for (const Bytes& request : client_connections.by_store.at(0).requests) {
+      if (std::holds_alternative<WriteRequest>(decode_request(request).value().body))
+        send_times.push_back(*stores[0].replica->get_cluster_time(now));
+    }
+    run_for(kStep);
+  }
+  ASSERT_GT(send_times.size(), 25);
+  EXPECT_LT(send_times.size(), 32);
+  EXPECT_GE(send_times.back().time_since_epoch() % kCommitInterval, kCommitInterval - 8ms);
 }
 
 TEST_F(BatchingTest, WritesThatArriveTogetherShareACommit) {

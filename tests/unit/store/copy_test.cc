@@ -27,13 +27,24 @@ class CopyTest : public testing::Test, protected TestCluster {
     std::ranges::move(write_records(count), std::back_inserter(records));
   }
 
-  // Writes 200 records a second, and checks that the lag covers each record that is not copied.
+  [[nodiscard]] bool has_reached_sender(const SealedRecord& record) const {
+    return std::ranges::all_of(stores, [&](const Store& store) {
+      const auto progress =
+          store.replica ? store.replica->get_snapshot().copy_progress : std::nullopt;
+      return !progress || !progress->assigned[get_partition_index(record.flow_id)] ||
+             store.disk.records.contains(record.flow_id);
+    });
+  }
+
+  // Writes 200 records a second, and checks that the lag covers each record that is not copied,
+  // from the time at which its sender has it.
   void run_load(Duration duration) {
     for (const MonotonicTime end = now + duration; now < end; run_for(100ms)) {
       add_records(20);
-      written_at.resize(records.size(), now);
+      while (written_at.size() < records.size() && has_reached_sender(records[written_at.size()]))
+        written_at.push_back(now);
       const MonotonicTime copied_until = now - get_lag();
-      for (; checked_count < records.size() && written_at[checked_count] < copied_until;
+      for (; checked_count < written_at.size() && written_at[checked_count] < copied_until;
            ++checked_count) {
         ASSERT_GE(partner.count_copies(records[checked_count]), 2) << checked_count;
       }
