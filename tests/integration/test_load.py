@@ -109,6 +109,25 @@ def test_promises_hold_through_zone_loss_disk_loss_and_floods(tmp_path):
     assert "kill zone:1" in scenario.with_suffix(".html").read_text()
 
 
+def test_phones_of_paused_region_become_guests_without_a_handshake(tmp_path):
+    scenario = write_scenario(tmp_path, """
+    event = [{at_s = 3, action = "pause", target = "region:0", duration_s = 60}]
+    expect.window = {from_s = 10, max_undelivered = 0}
+    [expect.cells]
+    max_unaffected_undelivered = 0
+    min_guests = 45
+    """, duration_s=12)
+    text = scenario.read_text().replace("churn_per_s = 3, ", "")
+    text = text.replace("downlink_per_s = 60", "downlink_per_s = 0")
+    scenario.write_text(text.replace("zones =", "regions = 2, zones ="))
+    report = run_scenario(scenario)
+    assert report["passed"] and report["handshakes_established"] == 90
+    assert report["time_series"][0]["routes"]["residents_by_cell"] == [45, 45]
+    assert report["final_routes"]["guests_by_cell"] == [0, 45]
+    # A guest's messages cross to the other region, which takes 40 ms.
+    assert report["cells"]["guest_added_delay_ms"]["p50"] > 40
+
+
 def test_listener_phones_are_served_through_crashes_and_floods(tmp_path):
     scenario = write_scenario(tmp_path, """
     listener_phones = {count = 60, uplink_per_s = 50, downlink_per_s = 50, keepalive_interval_s = 1}

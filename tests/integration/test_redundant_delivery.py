@@ -1,11 +1,10 @@
 """Each message travels on two routes, and arrives once."""
 
 import time
-from pathlib import Path
 
 import pytest
 
-from harness.processes import run_command
+from harness.preload import build_clock_prefix
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -57,11 +56,8 @@ def test_running_phone_works_after_a_restart_has_set_cluster_time_back(
     start_cluster, tmp_path, restarts_gateway
 ):
     cluster = start_cluster(proxies=2, keepalive_interval_s=1)
-    library_path = tmp_path / "wall_clock_offset.so"
-    source_path = Path(__file__).parent / "harness/wall_clock_offset.c"
-    run_command("cc", "-shared", "-fPIC", "-DOFFSET_S=240", "-o", library_path, source_path)
     restart_together(
-        cluster.stores + cluster.proxies + cluster.gateways, ["env", f"LD_PRELOAD={library_path}"]
+        cluster.stores + cluster.proxies + cluster.gateways, build_clock_prefix(tmp_path, 240)
     )
     with RegisteredPhone(cluster, cluster.start_agent()) as phone:
         time.sleep(SEND_TIMEOUT_S + 1)

@@ -117,7 +117,12 @@ void check_delay(const CallHistory& call, std::string_view name, Duration delay,
 
 void judge_call(const CallHistory& call, std::span<const CallFault> faults,
                 const CallExpectations& expectations, RunRecord& record) {
-  const CallGroup group = classify_call(call, faults, expectations.recovery_time);
+  std::vector<CallFault> own_faults(faults.begin(), faults.end());
+  std::erase_if(own_faults, [&](const CallFault& fault) {
+    return call.cells.any() && (fault.cells & call.cells).none() &&
+           (fault.failed_core_nodes & call.core_nodes).none();
+  });
+  const CallGroup group = classify_call(call, own_faults, expectations.recovery_time);
   CallStatistics& statistics = record.calls_by_group[std::string(group.name)];
   ++statistics.placed_count;
 

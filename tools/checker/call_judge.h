@@ -6,11 +6,13 @@
 #include <span>
 
 #include "checker/run_record.h"
+#include "protocol/cell_map.h"
 
 namespace sigedge::checker {
 
 inline constexpr std::size_t kMaxCoreNodeCount = 16;
 using CoreNodeSet = std::bitset<kMaxCoreNodeCount>;
+using CellSet = std::bitset<kMaxCellCount>;
 
 enum class CalleeState : std::uint8_t { kOnline, kClosed, kPoweredOff };
 
@@ -35,6 +37,7 @@ struct CallHistory {
   // that failed. Not set if the INVITE, its CANCEL or its ACK failed.
   std::optional<Interval> failed_later_transaction;
 
+  CellSet cells;  // The homes and serving cells of the parties, when it was placed.
   bool is_placed_in_overload = false;  // Of a gateway, or of both proxies of one party.
   bool has_reached_voicemail = false;
   bool is_callee_ringing = false;
@@ -50,7 +53,8 @@ struct CallFault {
   RunTime time{};
   CoreNodeSet failed_core_nodes;
   bool may_change_core_nodes =
-      false;  // A gateway may send a phone's requests to another core node.
+      false;      // A gateway may send a phone's requests to another core node.
+  CellSet cells;  // With a node that it concerns.
 };
 
 struct CallExpectations {

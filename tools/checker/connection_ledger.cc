@@ -26,7 +26,8 @@ void ConnectionLedger::finish_run(RunTime now) {
 
 void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Interval& wait) {
   const RunTime deadline = routes_.extend_by_link_outages(
-      phone_index, {wait.start, routes_.get_timeline().compute_connect_deadline(wait.start)});
+      phone_index, {wait.start, routes_.get_timeline().compute_connect_deadline(
+                                    routes_.get_cells(phone_index).home, wait.start)});
   if (wait.end <= deadline) return;
   record_.add_phone_violation(
       "P6: a phone got no working flow in time",

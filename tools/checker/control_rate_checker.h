@@ -16,7 +16,8 @@ class ControlRateChecker {
   // `record` must outlive the checker.
   ControlRateChecker(std::size_t phone_count, Duration keepalive_interval, RunRecord& record);
 
-  // `count` is FaultTimeline::count_node_changes(). It bounds the announced changes that are real.
+  // `count` is CellTimeline::count_node_changes() for the next datagram's phone. It bounds the
+  // announced changes that are real.
   void set_node_change_count(std::size_t count) { node_change_count_ = count; }
   // Another client starts under `phone_index`.
   void reset_phone(std::uint32_t phone_index) { phones_[phone_index] = {}; }

@@ -1,127 +1,39 @@
 #pragma once
 
-#include <functional>
-#include <map>
-#include <vector>
-
-#include "checker/promise_bounds.h"
-#include "checker/run_record.h"
-#include "cluster/plan.h"
+#include "checker/cell_timeline.h"
 
 namespace sigedge::checker {
 
-using cluster::Role;
+// By cell index.
+struct PhoneCells {
+  std::uint8_t home = 0;     // Of its flow.
+  std::uint8_t serving = 0;  // That of its latest working routes.
 
-// The time that congestion gets to clear after its cause has ended.
-inline constexpr Duration kOverloadRecoveryTime = 15s;
-
-// Returns when an overload can delay a message that was scheduled at `time`.
-inline Interval get_overload_window(RunTime time) {
-  return {time - kOverloadRecoveryTime, time + kDeliveryBound};
-}
-
-struct NodeId {
-  Role role = Role::kProxy;
-  std::size_t index = 0;
-
-  friend auto operator<=>(const NodeId&, const NodeId&) = default;
+  [[nodiscard]] bool is_guest() const { return serving != home; }
 };
 
-// A set of the parties from which a node can be isolated.
-using PeerMask = std::uint8_t;
-inline constexpr PeerMask kPhonePeers = 1;
-inline constexpr PeerMask kStorePeers = 2;
-inline constexpr PeerMask kCorePeers = 4;
-inline constexpr PeerMask kControlPeers = 8;
-inline constexpr PeerMask kAllPeers = 0xff;
-
-enum class FaultKind : std::uint8_t {
-  kCrash,     // From SIGKILL until the node is ready again.
-  kDiskLoss,  // From a wipe or rollback until the node is ready again.
-  kPause,
-  kIsolation,
-  kOverload,  // The node or its link is offered more than its capacity. `lost_peers` is empty.
-  kAbsence,   // The node is drained or not yet added. This is not a failure.
-};
-
-struct Fault {
-  NodeId node;
-  FaultKind kind = FaultKind::kCrash;
-  Interval interval;
-  PeerMask lost_peers = kAllPeers;
-  // From the completed injection to the start of the repair: the node certainly did not work.
-  Interval confirmed_interval{kNever, kNever};
-  bool is_zone_partition = false;  // The node may work, but the other zones report it as lost.
-
-  friend bool operator==(const Fault&, const Fault&) = default;
-
-  // Returns whether the node cannot do its main job. A proxy that has lost only its stores can.
-  [[nodiscard]] bool stops_service() const;
-  [[nodiscard]] bool is_failure_of(Role role) const {
-    return node.role == role && kind != FaultKind::kAbsence && stops_service();
-  }
-};
-
-struct Topology {
-  EnumArray<std::size_t, Role::kListener> node_counts;  // Including the nodes that are added later.
-  std::size_t zone_count = 3;
-  bool has_gateways_in_zones = false;
-  int route_count = kRouteCount;  // Of each phone.
-  Duration keepalive_interval = 30s;
-
-  // The number of routes that carry a phone's messages.
-  [[nodiscard]] int get_message_route_count() const { return std::min(route_count, 2); }
-  // The number of routes that P2 promises a phone while no proxy has failed.
-  [[nodiscard]] int get_possible_route_count() const {
-    return std::min({route_count, static_cast<int>(node_counts[Role::kProxy]),
-                     zone_count < kRouteCount ? 2 : route_count});
-  }
-};
-
-// A period in which one proxy did not serve, however many faults overlapped in it.
-struct ProxyFailure {
-  Interval interval;
-  bool is_crash = false;
-  bool loses_address_hints = false;
-};
-
-// A proxy starts or stops to serve.
-struct ProxyChange {
-  enum class Kind : std::uint8_t { kStall, kCrash, kDrain, kReturn };
-
-  RunTime time;
-  std::size_t proxy_index = 0;
-  Kind kind = Kind::kStall;
-
-  [[nodiscard]] bool is_failure() const { return kind == Kind::kStall || kind == Kind::kCrash; }
-  [[nodiscard]] bool loses_flows() const { return kind == Kind::kCrash || kind == Kind::kDrain; }
-};
-
-// Derives from the injected faults when the conditions of each promise held.
+// The injected faults of all cells, and the conditions that involve more than one.
 class FaultTimeline {
  public:
   // `faults` must be ordered by their start.
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
+  [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }
-  [[nodiscard]] const std::vector<Interval>& get_gateway_outages() const {
-    return gateway_outages_;
-  }
-  // Returns the intervals in which no node of `role` serves.
-  [[nodiscard]] std::vector<Interval> find_outages(Role role) const;
+  [[nodiscard]] const CellTimeline& get_cell(std::size_t index) const { return cells_[index]; }
+  // Returns the cell under whose conditions a phone is judged in `interval`: its serving cell, or
+  // the other one that has its record if only that is not lost.
+  [[nodiscard]] const CellTimeline& select_cell(PhoneCells cells, const Interval& interval) const;
+
   [[nodiscard]] bool has_failure(const NodeId& node, const Interval& interval) const;
   // Returns whether a fault explains two deliveries of one message within `interval`. A partial cut
   // and the recovery from an overload explain only a phone's retransmission.
   [[nodiscard]] bool can_duplicate_messages(const Interval& interval, bool is_downlink) const;
   [[nodiscard]] bool has_any_fault(const Interval& interval) const;
-
-  // Returns why P2 covers no phone's message that was scheduled at `time`.
-  [[nodiscard]] std::optional<Exemption> find_cluster_exemption(RunTime time) const;
   [[nodiscard]] bool is_overloaded(const NodeId& node, const Interval& interval) const;
-  [[nodiscard]] bool has_overloaded_gateway(const Interval& interval) const;
   // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
   [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
-  // Returns the start of an outage that has not ended.
+  // Returns the start of an outage that has not ended, and that no partner makes up for.
   [[nodiscard]] std::optional<RunTime> find_ongoing_outage() const;
 
   // Ordered by time.
@@ -129,75 +41,23 @@ class FaultTimeline {
   // Returns nullptr if the proxy serves at `time`.
   [[nodiscard]] const ProxyFailure* find_ongoing_failure(std::size_t proxy_index,
                                                          RunTime time) const;
-  // Returns whether three zones have a proxy that can open a route at `time`.
-  [[nodiscard]] bool has_three_zones(RunTime time) const;
-  // These return by when a phone that has lacked the route since `time` has it (P2). The time
-  // starts again after a period in which the proxies cannot offer it. An overload is such a period
-  // until `backlog_time` after its cause.
-  [[nodiscard]] RunTime compute_second_route_deadline(RunTime time,
-                                                      Duration backlog_time = {}) const;
-  [[nodiscard]] RunTime compute_third_route_deadline(RunTime time,
-                                                     Duration backlog_time = {}) const;
-  // Returns whether P8's bound on the fleet's rate applies at `time`: phones keep three routes, no
-  // overload or outage of the gateways has recently interrupted the phones' routes, and no drain is
-  // moving them.
-  [[nodiscard]] bool covers_packet_rate(RunTime time) const;
-  // The intervals in which a proxy may be unable to read a record.
-  [[nodiscard]] const std::vector<Interval>& get_store_outages() const { return store_outages_; }
 
-  // Returns by when a phone that started to connect at `time` has a flow, unless it is told to wait
-  // while others are admitted.
-  [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
-  // Returns the latest end of an overload's cause up to `time`, or -kNever.
-  [[nodiscard]] RunTime find_latest_overload_end(RunTime time) const;
-  // Counts the failures, returns, drains and additions of nodes, and the partitions and overloads
-  // of proxies, up to `time`. Each can change a phone's epoch or routes.
-  [[nodiscard]] std::size_t count_node_changes(RunTime time) const;
-
-  // Returns whether fewer than 2 stores worked throughout `interval`.
-  [[nodiscard]] bool lacks_store_quorum(const Interval& interval) const;
-  // Returns how many replicas must hold the record of a flow whose handshake began at `time`.
-  [[nodiscard]] std::size_t get_required_copies(RunTime time) const;
+  // Returns whether no gateway of the region serves at `time`.
+  [[nodiscard]] bool lacks_gateways(std::size_t region_index, RunTime time) const;
+  // Returns whether two working regions cannot reach each other at some time in `interval`.
+  [[nodiscard]] bool are_regions_cut(std::size_t first_region, std::size_t second_region,
+                                     const Interval& interval) const;
+  // As in CellTimeline. A lost cell holds a phone up only until one handshake has timed out, if the
+  // partner works.
+  [[nodiscard]] RunTime compute_connect_deadline(std::uint8_t cell_index, RunTime time) const;
+  // Returns by when the partner has a record that the cell stored at `time`; kNever without one.
+  [[nodiscard]] RunTime compute_copy_deadline(std::size_t cell_index, RunTime time) const;
 
  private:
-  using FaultFilter = std::function<bool(const Fault&)>;
-
-  struct NodeCount {
-    std::size_t node_count = 0;
-    std::size_t zone_count = 0;
-  };
-
-  // Counts the nodes of `role` that have, at `time`, a fault that passes `filter`.
-  [[nodiscard]] NodeCount count_faulty_nodes(Role role, RunTime time,
-                                             const FaultFilter& filter) const;
-  // Returns whether `count` nodes can be all 3 replicas of a record.
-  [[nodiscard]] bool can_cover_placement(const NodeCount& count) const;
-  [[nodiscard]] bool are_all_faulty(Role role, RunTime time, const FaultFilter& filter) const;
-  [[nodiscard]] bool may_prevent_handshakes(RunTime time) const;
-  [[nodiscard]] bool lacks_replica(RunTime time) const;
-  // Returns the end of `repair`, which starts again after each of `outages` and each overload that
-  // interrupts it.
-  [[nodiscard]] RunTime postpone_repair(Interval repair, std::vector<Interval> outages,
-                                        Duration backlog_time) const;
-
-  // Returns the maximal intervals in which `condition` holds.
-  [[nodiscard]] std::vector<Interval> find_intervals(
-      const std::function<bool(RunTime)>& condition) const;
-  void add_proxy_failure(const Fault& fault);
-  void add_proxy_changes(std::size_t proxy_index);
-
   Topology topology_;
   std::vector<Fault> faults_;
-  std::vector<Interval> gateway_outages_;
-  std::vector<Interval> proxy_outages_;
-  std::vector<Interval> store_outages_;
-  std::vector<Interval> overloads_;
-  std::vector<Interval> second_route_outages_;  // The cluster can offer no such route in these.
-  std::vector<Interval> third_route_outages_;
+  std::vector<CellTimeline> cells_;
   std::vector<ProxyChange> proxy_changes_;
-  std::map<std::size_t, std::vector<ProxyFailure>> failures_by_proxy_;
-  std::vector<Interval> quorum_losses_;
-  std::vector<Interval> handshake_outages_;  // Proxies may admit no phone in these.
 };
 
 }  // namespace sigedge::checker

@@ -9,11 +9,12 @@ constexpr double kMaxFailedHandshakeFraction = 0.01;
 }  // namespace
 
 void FlowLedger::record_grant(const FlowId& flow_id, MonotonicTime started_at, MonotonicTime now,
-                              Duration lifetime) {
+                              Duration lifetime, std::uint8_t cell_index) {
   ++record_.counters[Counter::kHandshakesEstablished];
   if (TimeBin* const bin = record_.find_bin(now - origin_)) ++bin->established_count;
   grants_.push_back({started_at, now - started_at,
-                     std::chrono::floor<std::chrono::seconds>(lifetime), get_fingerprint(flow_id)});
+                     std::chrono::floor<std::chrono::seconds>(lifetime), get_fingerprint(flow_id),
+                     cell_index});
 }
 
 void FlowLedger::record_refusal(MonotonicTime now, Duration retry_after, bool was_admitted) {
@@ -38,13 +39,17 @@ void FlowLedger::finish_run(RunTime listed_at, const FaultTimeline& timeline) {
   for (; !grants_.empty(); grants_.pop_front()) {
     const Grant& grant = grants_.front();
     const RunTime start = grant.started_at - origin_;
-    if (timeline.lacks_store_quorum({start, start + grant.handshake_duration})) {
+    const RunTime end = start + grant.handshake_duration;
+    const CellTimeline& cell = timeline.get_cell(grant.cell_index);
+    if (cell.lacks_store_quorum({start, end})) {
       record_.add_violation("P1: a flow was established while fewer than 2 stores worked",
                             fmt::format("at {:.3f} s", to_seconds(start)));
     }
     const bool may_have_expired = start + grant.lifetime < listed_at;
-    const std::size_t copies = may_have_expired ? 0 : timeline.get_required_copies(start);
+    const std::size_t copies = may_have_expired ? 0 : cell.get_required_copies(start);
     record_.flows_by_required_copies[copies].values.push_back(grant.fingerprint);
+    if (copies > 0 && timeline.compute_copy_deadline(grant.cell_index, end) < record_.duration)
+      record_.copied_flows.values.push_back(grant.fingerprint);
   }
 
   std::uint64_t answered_count = 0;

@@ -16,7 +16,7 @@ class FlowLedger {
   void set_origin(MonotonicTime origin) { origin_ = origin; }
 
   void record_grant(const FlowId& flow_id, MonotonicTime started_at, MonotonicTime now,
-                    Duration lifetime);
+                    Duration lifetime, std::uint8_t cell_index = 0);
   // `was_admitted` is false if the refusal preceded TLS, so that no record can exist.
   void record_refusal(MonotonicTime now, Duration retry_after, bool was_admitted);
   void record_failure(MonotonicTime started_at, MonotonicTime now, const std::string& reason);
@@ -31,6 +31,7 @@ class FlowLedger {
     std::chrono::duration<std::uint32_t, std::micro> handshake_duration;
     std::chrono::duration<std::uint32_t> lifetime;
     Fingerprint fingerprint;
+    std::uint8_t cell_index;
   };
 
   RunRecord& record_;

@@ -20,10 +20,6 @@ bool has_listener_fault(const FaultTimeline& timeline, std::size_t listener_inde
   });
 }
 
-bool has_overlap(const std::vector<Interval>& intervals, const Interval& interval) {
-  return absl::c_any_of(intervals, [&](const Interval& other) { return other.overlaps(interval); });
-}
-
 // Returns the longest part of `interval` outside `outages`, which are ordered by their start.
 Duration measure_longest_gap(const Interval& interval, const std::vector<Interval>& outages) {
   Duration longest{};
@@ -103,8 +99,8 @@ void ListenerLedger::finish_run(RunTime now, const FaultTimeline& timeline,
                                 std::vector<Interval> handshake_overloads,
                                 const ListenerExpectations& expected) {
   std::vector<Interval> outages = std::move(handshake_overloads);
-  absl::c_copy(timeline.get_gateway_outages(), std::back_inserter(outages));
-  absl::c_copy(timeline.find_outages(Role::kListener), std::back_inserter(outages));
+  absl::c_copy(timeline.get_cell(0).get_gateway_outages(), std::back_inserter(outages));
+  absl::c_copy(timeline.get_cell(0).find_outages(Role::kListener), std::back_inserter(outages));
   std::ranges::sort(outages, {}, &Interval::start);
   for (std::uint32_t index = 0; index < connections_by_phone_.size(); ++index) {
     judge_connections(index, now, timeline, outages);
@@ -148,8 +144,8 @@ bool ListenerLedger::is_covered(const Entry& entry, const FaultTimeline& timelin
   const NodeId listener{Role::kListener, connection.listener_index};
   const Interval window{time - kTrunkRecoveryTime, time + kDeliveryBound};
   return connection.interval.contains({time, time + kDeliveryBound}) &&
-         !has_overlap(timeline.get_gateway_outages(), window) &&
-         !timeline.has_overloaded_gateway(get_overload_window(time)) &&
+         !has_overlap(timeline.get_cell(0).get_gateway_outages(), window) &&
+         !timeline.get_cell(0).has_overload(Role::kGateway, get_overload_window(time)) &&
          !timeline.is_overloaded(listener, get_overload_window(time)) &&
          !timeline.has_failure(listener,
                                {std::max(window.start, connection.interval.start), window.end});
@@ -176,7 +172,7 @@ void ListenerLedger::judge_request(const Entry& entry, RunTime now, const FaultT
       entry.request.direction == Direction::kUplink
           ? !get_connection(entry).interval.contains(lifetime) ||
                 has_listener_fault(timeline, get_connection(entry).listener_index, lifetime)
-          : has_overlap(timeline.get_gateway_outages(), lifetime);
+          : has_overlap(timeline.get_cell(0).get_gateway_outages(), lifetime);
   if (entry.status_code == 0 && !has_lost_sender) {
     add_request_violation("P5: a listener phone's request got no final response", entry);
   }
@@ -210,7 +206,7 @@ void ListenerLedger::judge_connections(std::uint32_t phone_index, RunTime now,
     const Interval window{
         std::max(interval.start - kTrunkRecoveryTime, interval.end - kMaxCloseDelay), interval.end};
     if (!is_voluntarily_closed && !has_listener_fault(timeline, listener_index, window) &&
-        !has_overlap(timeline.get_gateway_outages(), window) &&
+        !has_overlap(timeline.get_cell(0).get_gateway_outages(), window) &&
         !timeline.is_overloaded({Role::kListener, listener_index}, window)) {
       record_.add_violation("P6: a listener phone lost its connection without a fault", example);
     }

@@ -37,7 +37,7 @@ MessageIndex MessageLedger::record_send(const SentMessage& message) {
   ++record_.counters[Counter::kMessagesSent];
   ++phones_[message.phone_index].in_flight_count;
   ++in_flight_count_;
-  entries_.push_back({.message = message});
+  entries_.push_back({.message = message, .cells = routes_.get_cells(message.phone_index)});
   sample_first_message(entries_.back());
   return first_index_ + entries_.size() - 1;
 }
@@ -50,7 +50,7 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
       entry->delivered_at = now;
       const SentMessage& message = entry->message;
       if (!entry->is_excluded && now - message.scheduled_at - message.network_delay > kMinTimeout)
-        routes_.record_late_delivery(now);
+        routes_.record_late_delivery(message.phone_index, now);
       end_flight(*entry);
       check_rejection(*entry);
       ++record_.counters[Counter::kMessagesDelivered];
@@ -295,6 +295,8 @@ void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timel
     get_bin(entry).refusal_delay.add_value(
         std::min(entry.rejected_at - message.scheduled_at, kRetention), kTimeSeriesPrecisionBits);
   }
+  if (entry.delivered_at == kNever && is_unaffected(entry, timeline))
+    ++record_.cells.unaffected_undelivered_count;
   const int copy_count = entry.has_redundant_copy ? 2 : 1;
   record_.counters[Counter::kRedundantCopies] += copy_count - 1;
   if (entry.is_excluded) {
@@ -327,6 +329,11 @@ void MessageLedger::measure_delay(const Entry& entry) {
   record_.added_delay.add_value(added_delay);
   if (!routes_.get_timeline().has_any_fault({message.scheduled_at, entry.delivered_at}))
     record_.fault_free_added_delay.add_value(added_delay);
+  if (is_unaffected(entry, routes_.get_timeline())) {
+    record_.cells.unaffected_added_delay.add_value(added_delay);
+  } else if (entry.cells.is_guest()) {
+    record_.cells.guest_added_delay.add_value(added_delay);
+  }
   get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
   if (entry.takeover_event != kNoEvent) {
     record_.takeover_by_event[entry.takeover_event].delays[message.direction].add_value(
@@ -347,7 +354,7 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
     record_.add_phone_violation("P5: an acknowledged message was not delivered",
                                 make_incident(message));
   }
-  const auto cluster_exemption = timeline.find_cluster_exemption(message.scheduled_at);
+  const auto cluster_exemption = find_cluster_exemption(entry, timeline);
   const bool is_in_outage = cluster_exemption && cluster_exemption != Exemption::kOverload;
   // A gateway that got no acknowledgement answers the core, unless it failed itself.
   if (is_lost && message.direction == Direction::kDownlink && entry.rejected_at == kNever &&
@@ -389,8 +396,8 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
 std::optional<Exemption> MessageLedger::find_exemption(const Entry& entry,
                                                        const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
-  if (const auto exemption = timeline.find_cluster_exemption(message.scheduled_at))
-    return exemption;
+  if (const auto exemption = find_cluster_exemption(entry, timeline)) return exemption;
+  if (crosses_region_cut(entry, timeline)) return Exemption::kRegionCut;
   if (message.direction == Direction::kDownlink && has_stalled_gateway(entry, timeline)) {
     return Exemption::kStalledGateway;
   }
@@ -403,6 +410,34 @@ bool MessageLedger::has_stalled_gateway(const Entry& entry, const FaultTimeline&
   return entry.first_gateway_index &&
          (timeline.is_gateway_stalled(*entry.first_gateway_index, time) ||
           timeline.is_gateway_stalled(entry.latest_gateway_index, time));
+}
+
+std::optional<Exemption> MessageLedger::find_cluster_exemption(const Entry& entry,
+                                                               const FaultTimeline& timeline) {
+  const RunTime time = entry.message.scheduled_at;
+  return timeline.select_cell(entry.cells, {time - kRecoveryTime, time + kDeliveryBound})
+      .find_cluster_exemption(time);
+}
+
+bool MessageLedger::crosses_region_cut(const Entry& entry, const FaultTimeline& timeline) const {
+  if (!entry.first_gateway_index) return false;
+  const Topology& topology = timeline.get_topology();
+  const std::size_t core_region =
+      topology.get_region_index({Role::kGateway, entry.latest_gateway_index});
+  const RunTime time = entry.message.scheduled_at;
+  // The phone may have moved while the message was in flight.
+  return std::ranges::any_of(
+      std::array{entry.cells, routes_.get_cells(entry.message.phone_index)}, [&](PhoneCells cells) {
+        return timeline.are_regions_cut(core_region, topology.get_cell_region(cells.serving),
+                                        {time - kRecoveryTime, time + kDeliveryBound});
+      });
+}
+
+bool MessageLedger::is_unaffected(const Entry& entry, const FaultTimeline& timeline) const {
+  return timeline.get_topology().get_cell_count() > 1 && !entry.is_excluded &&
+         !timeline.get_cell(entry.cells.home)
+              .has_had_fault(entry.message.scheduled_at + kDeliveryBound) &&
+         !crosses_region_cut(entry, timeline);
 }
 
 void MessageLedger::count_exemption(const SentMessage& message, Exemption exemption) {

@@ -16,10 +16,12 @@ using MessageIndex = std::uint64_t;
 
 struct SentMessage {
   RunTime scheduled_at{};
-  Duration network_delay{};  // One way, in the phone's access network.
+  Duration
+      network_delay{};  // One way, in the phone's access network and from another region's core.
   std::uint32_t phone_index = 0;
   std::uint32_t size = 0;
   Direction direction = Direction::kUplink;
+  std::uint8_t core_region = 0;  // Whose core sends a downlink message, unless that has failed.
 };
 
 // Checks P2, P4, P5 and I8 for the messages of one thread's phones, and measures their delay. It
@@ -99,6 +101,7 @@ class MessageLedger {
     std::uint16_t latest_gateway_index = 0;
     std::uint16_t latest_connection_index = 0;
     std::uint16_t transmission_count = 0;
+    PhoneCells cells;  // When it was sent.
     std::uint8_t receiver_id = 0;
     std::uint8_t open_copy_count = 0;  // Written by the core, and not reported as "not sent".
     std::uint8_t absorbable_copy_count = 0;
@@ -143,6 +146,10 @@ class MessageLedger {
   [[nodiscard]] std::optional<Exemption> find_exemption(const Entry& entry,
                                                         const FaultTimeline& timeline);
   [[nodiscard]] static bool has_stalled_gateway(const Entry& entry, const FaultTimeline& timeline);
+  [[nodiscard]] static std::optional<Exemption> find_cluster_exemption(
+      const Entry& entry, const FaultTimeline& timeline);
+  [[nodiscard]] bool crosses_region_cut(const Entry& entry, const FaultTimeline& timeline) const;
+  [[nodiscard]] bool is_unaffected(const Entry& entry, const FaultTimeline& timeline) const;
   void count_exemption(const SentMessage& message, Exemption exemption);
   void add_message_record(const Entry& entry, std::optional<Exemption> exemption);
 

@@ -29,6 +29,19 @@ ChartSeries make_series(std::string name, const std::vector<Bin>& bins, Function
   return series;
 }
 
+Chart make_cell_chart(std::string title, const RunRecord& record,
+                      std::vector<std::uint64_t> CellCensus::*member) {
+  Chart chart{std::move(title)};
+  for (std::size_t index = 0; index < (record.final_routes.cells.*member).size(); ++index) {
+    chart.series.push_back(
+        make_series(fmt::format("cell {}", index), record.bins, [&](const TimeBin& bin) {
+          const std::vector<std::uint64_t>& counts = bin.routes.cells.*member;
+          return index < counts.size() ? counts[index] : 0;
+        }));
+  }
+  return chart;
+}
+
 std::vector<Chart> make_charts(const RunRecord& record) {
   const double bin_width_s = to_seconds(record.bin_width);
   const auto make_delay_series = [&](const char* name, double quantile,
@@ -62,7 +75,7 @@ std::vector<Chart> make_charts(const RunRecord& record) {
     memory.series.push_back(
         make_series(role, bins, [](const ResourceBin& bin) { return bin.rss_bytes / 1e6; }));
   }
-  return {
+  std::vector<Chart> charts = {
       {"Delay beyond the access network's, by send time (ms)",
        {make_delay_series("p50", 0.5), make_delay_series("p99", 0.99), make_delay_series("max", 1)},
        true},
@@ -80,6 +93,12 @@ std::vector<Chart> make_charts(const RunRecord& record) {
        true},
       cpu,
       memory};
+  if (!record.final_routes.cells.resident_counts.empty()) {
+    charts.push_back(
+        make_cell_chart("Residents of each cell", record, &CellCensus::resident_counts));
+    charts.push_back(make_cell_chart("Guests of each cell", record, &CellCensus::guest_counts));
+  }
+  return charts;
 }
 
 std::string render_table(std::string_view heading, const std::vector<SummaryRow>& rows) {

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "checker/cell_checks.h"
 #include "checker/report.h"
 
 namespace sigedge::checker {
@@ -26,6 +27,7 @@ Json make_resource_object(const std::string& role, const ResourceBin& bin) {
     object["datagrams_received"] = bin.datagrams_received;
     object["resident_flows"] = bin.resident_flows;
   }
+  if (bin.copy_lag_s > 0) object["copy_lag_s"] = bin.copy_lag_s;
   return object;
 }
 
@@ -35,9 +37,30 @@ Json make_route_object(const RouteCensus& census) {
     if (census.phones_by_cause[index] > 0)
       causes[std::string(kMissingRouteCauseNames[index])] = census.phones_by_cause[index];
   }
-  return {{"phones_by_route_count", census.phones_by_route_count},
-          {"all_routes_percent", census.get_complete_percent()},
-          {"missing_route_causes", causes}};
+  Json object = {{"phones_by_route_count", census.phones_by_route_count},
+                 {"all_routes_percent", census.get_complete_percent()},
+                 {"missing_route_causes", causes}};
+  if (!census.cells.resident_counts.empty()) {
+    object["residents_by_cell"] = census.cells.resident_counts;
+    object["guests_by_cell"] = census.cells.guest_counts;
+  }
+  return object;
+}
+
+Json make_cell_object(const RunDescription& description, const RunRecord& record) {
+  const CellStatistics& cells = record.cells;
+  const CellPeaks peaks = measure_cell_peaks(description, record);
+  return {{"unaffected_added_delay_ms", make_delay_object(cells.unaffected_added_delay)},
+          {"unaffected_undelivered", cells.unaffected_undelivered_count},
+          {"unaffected_route_losses", cells.unaffected_route_loss_count},
+          {"guest_added_delay_ms", make_delay_object(cells.guest_added_delay)},
+          {"admission_ms", make_delay_object(cells.admission_times)},
+          {"abandoned_flow_age_ms", make_delay_object(cells.abandoned_flow_ages)},
+          {"peak_guests", peaks.guest_count},
+          {"peak_moves_per_s", peaks.moves_per_s},
+          {"fault_free_copy_lag_s", peaks.copy_lag_s},
+          {"misplaced_percent",
+           measure_misplaced_percent(record.final_routes, description.cell_shares)}};
 }
 
 Json make_peak_object(const std::optional<PacketRatePeak>& peak) {
@@ -162,6 +185,7 @@ Json make_time_series(const RunRecord& record) {
                   {"downlink_datagrams", bin.datagram_counts[Direction::kDownlink]},
                   {"fallback_streams", bin.fallback_stream_count},
                   {"abandoned_fallback_streams", bin.abandoned_stream_count},
+                  {"moves", bin.move_count},
                   {"routes", make_route_object(bin.routes)},
                   {"added_delay_ms", make_delay_object(bin.added_delay)},
                   {"refusal_delay_ms", make_delay_object(bin.refusal_delay)},
@@ -258,6 +282,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
       object["statuses"][std::to_string(status_code)] = count;
     }
   }
+  if (!description.cell_shares.empty()) report["cells"] = make_cell_object(description, record);
   report["events"] = make_event_array(description, record);
   report["time_series"] = make_time_series(record);
   report["phases"] = make_phase_array(description, record);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "checker/cell_checks.h"
 #include "checker/fault_timeline.h"
 #include "checker/report.h"
 
@@ -40,6 +41,28 @@ void append_route_rows(const RunResult& result, std::vector<SummaryRow>& rows) {
     rows.push_back(
         {"peak packet rate", fmt::format("{:.2f} times the fault-free rate, in the 5 s from {:g} s",
                                          peak->ratio, to_seconds(peak->start))});
+  }
+}
+
+void append_cell_rows(const RunDescription& description, const RunRecord& record,
+                      std::vector<SummaryRow>& rows) {
+  const CellStatistics& cells = record.cells;
+  const CellCensus& census = record.final_routes.cells;
+  const CellPeaks peaks = measure_cell_peaks(description, record);
+  rows.push_back({"cells at the end",
+                  fmt::format("{} residents; {} guests", fmt::join(census.resident_counts, ", "),
+                              fmt::join(census.guest_counts, ", "))});
+  rows.push_back(
+      {"  peaks", fmt::format("{} guests, {:g} moves/s, a copy lag of {:.2f} s before any fault",
+                              peaks.guest_count, peaks.moves_per_s, peaks.copy_lag_s)});
+  rows.push_back({"  unaffected",
+                  fmt::format("{} undelivered, {} lost routes; {}",
+                              cells.unaffected_undelivered_count, cells.unaffected_route_loss_count,
+                              describe_delays(cells.unaffected_added_delay))});
+  for (const auto& [label, delays] : {std::pair("  until a guest", &cells.admission_times),
+                                      std::pair("  guests' delay", &cells.guest_added_delay),
+                                      std::pair("  abandoned flows", &cells.abandoned_flow_ages)}) {
+    if (delays->get_count() > 0) rows.push_back({label, describe_delays(*delays)});
   }
 }
 
@@ -197,6 +220,7 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
     rows.push_back({"without a fault", describe_delays(record.fault_free_added_delay)});
   append_takeover_rows(description, record, rows);
   append_route_rows(result, rows);
+  if (!description.cell_shares.empty()) append_cell_rows(description, record, rows);
   append_call_rows(record, rows);
   if (record.listener_phones) append_listener_rows(*record.listener_phones, rows);
   if (result.goodput.overload > 0) {

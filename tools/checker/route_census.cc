@@ -11,6 +11,7 @@ void RouteCensus::merge_from(const RouteCensus& other) {
                          phones_by_route_count.begin(), std::plus());
   std::ranges::transform(phones_by_cause, other.phones_by_cause, phones_by_cause.begin(),
                          std::plus());
+  cells.merge_from(other.cells);
 }
 
 std::uint64_t RouteCensus::count_phones() const {

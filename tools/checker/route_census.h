@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "checker/cell_statistics.h"
 #include "protocol/limits.h"
 
 namespace sigedge::checker {
@@ -27,6 +28,7 @@ inline constexpr auto kMissingRouteCauseNames =
 struct RouteCensus {
   std::array<std::uint64_t, kRouteCount + 1> phones_by_route_count{};
   std::array<std::uint64_t, kMissingRouteCauseNames.size()> phones_by_cause{};
+  CellCensus cells;  // Empty with one cell.
 
   void merge_from(const RouteCensus& other);
   [[nodiscard]] std::uint64_t count_phones() const;

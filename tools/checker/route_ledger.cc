@@ -34,7 +34,8 @@ RouteLedger::RouteLedger(std::size_t phone_count, const Topology& topology, RunR
       topology_(topology),
       timeline_(std::make_shared<FaultTimeline>(topology, std::vector<Fault>())),
       phones_(phone_count),
-      proxies_(topology.node_counts[Role::kProxy]) {}
+      proxies_(topology.get_total_node_count(Role::kProxy)),
+      has_three_zones_(topology.get_cell_count(), true) {}
 
 void RouteLedger::set_timeline(std::shared_ptr<const FaultTimeline> timeline) {
   timeline_ = std::move(timeline);
@@ -53,8 +54,13 @@ void RouteLedger::advance_time(RunTime now) {
 
 void RouteLedger::record_flow(std::uint32_t phone_index, RunTime now,
                               const ListedProxies& listed_proxies, Duration nat_timeout) {
+  const auto home = static_cast<std::uint8_t>(
+      topology_.get_cell_index({Role::kProxy, listed_proxies.indexes.front()}));
+  PhoneState& phone = update_phone(phone_index, now);
+  if (phone.route_count > 0 && phone.cells.serving != home)
+    ++record_.get_nearest_bin(now).move_count;
   record_flow_end(phone_index, now);
-  PhoneState& phone = phones_[phone_index];
+  phone.cells = {home, home};
   phone.has_flow = true;
   phone.cause = kNewFlow;
   phone.listed_proxies = listed_proxies;
@@ -67,6 +73,7 @@ void RouteLedger::record_flow_end(std::uint32_t phone_index, RunTime now) {
   PhoneState& phone = update_phone(phone_index, now);
   judge_repair(phone_index, now);
   phone = {.applied_change_count = phone.applied_change_count,
+           .cells = phone.cells,
            .was_complete = phone.was_complete,
            .has_open_blackout = phone.has_open_blackout};
 }
@@ -145,8 +152,9 @@ void RouteLedger::record_control_loss(std::uint32_t phone_index, RunTime now) {
   if (phone.control_loss_count < kMaxControlLossCount) ++phone.control_loss_count;
 }
 
-void RouteLedger::record_late_delivery(RunTime now) {
-  const Duration elapsed = now - timeline_->find_latest_overload_end(now);
+void RouteLedger::record_late_delivery(std::uint32_t phone_index, RunTime now) {
+  const Duration elapsed =
+      now - timeline_->get_cell(phones_[phone_index].cells.serving).find_latest_overload_end(now);
   if (elapsed <= kOverloadRecoveryTime) backlog_time_ = std::max(backlog_time_, elapsed);
 }
 
@@ -179,6 +187,12 @@ void RouteLedger::finish_run(RunTime now) {
     if (phone.repair_event != kNoIndex && phone.route_count < topology_.get_message_route_count())
       ++record_.takeover_by_event[phone.repair_event].unrepaired_count;
   }
+}
+
+RunTime RouteLedger::find_route_loss_time(std::uint32_t phone_index, RunTime now) {
+  return update_phone(phone_index, now).has_open_blackout
+             ? blackouts_[phone_index].back().interval.start
+             : now;
 }
 
 int RouteLedger::count_routes(std::uint32_t phone_index, RunTime now) {
@@ -227,7 +241,8 @@ void RouteLedger::read_proxy_changes(RunTime now) {
     stopped_proxies[change.proxy_index] = change.kind != ProxyChange::Kind::kReturn;
     changes_.push_back({change, proxy.failure_event, std::move(stopped_proxies)});
   }
-  has_three_zones_ = timeline_->has_three_zones(now);
+  for (std::size_t index = 0; index < has_three_zones_.size(); ++index)
+    has_three_zones_[index] = timeline_->get_cell(index).has_three_zones(now);
 }
 
 // Visits every phone once in each bin, evenly spread over it.
@@ -248,8 +263,10 @@ void RouteLedger::continue_census(RunTime now) {
 void RouteLedger::add_to_census(std::uint32_t phone_index, RunTime now, RouteCensus& census) {
   const PhoneState& phone = update_phone(phone_index, now);
   ++census.phones_by_route_count[phone.route_count];
+  if (phone.route_count > 0 && topology_.get_cell_count() > 1)
+    census.cells.add_phone(phone.cells.serving, phone.cells.is_guest());
   if (phone.route_count >= topology_.route_count) return;
-  const bool lacks_zone = phone.route_count == 2 && !has_three_zones_;
+  const bool lacks_zone = phone.route_count == 2 && !has_three_zones_[phone.cells.serving];
   ++census.phones_by_cause[static_cast<std::size_t>(lacks_zone ? kTooFewZones : phone.cause)];
 }
 
@@ -308,10 +325,15 @@ void RouteLedger::expire_mappings(std::uint32_t phone_index, RunTime now) {
 void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
                                      MissingRouteCause cause) {
   PhoneState& phone = phones_[phone_index];
-  const int count = count_working_routes(phone);
+  if (topology_.region_count > 1) update_serving_cell(phone_index, now);
+  const int count = count_working_routes(phone, phone.cells.serving);
   if (count == phone.route_count) return;
   const bool is_loss = count < phone.route_count;
   if (is_loss) phone.cause = cause;
+  if (is_loss && cause != kLostMapping && now >= 0s &&
+      !timeline_->get_cell(phone.cells.home).has_had_fault(now)) {
+    ++record_.cells.unaffected_route_loss_count;
+  }
 
   if (get_repair_goal(count) != get_repair_goal(phone.route_count)) {
     judge_repair(phone_index, now);
@@ -330,7 +352,9 @@ void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
   if (count == 0) phone.has_kept_route = false;
   if (count > 0 && phone.has_open_blackout) {
     phone.has_open_blackout = false;
-    blackouts_[phone_index].back().interval.end = now;
+    Interval& blackout = blackouts_[phone_index].back().interval;
+    blackout.end = now;
+    if (phone.cells.is_guest()) record_.cells.admission_times.add_value(now - blackout.start);
   }
   if (count >= topology_.get_possible_route_count()) {
     phone.has_kept_route = true;
@@ -339,17 +363,36 @@ void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
   }
 }
 
-int RouteLedger::count_working_routes(const PhoneState& phone) const {
+void RouteLedger::update_serving_cell(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = phones_[phone_index];
+  const auto other = static_cast<std::uint8_t>(
+      phone.cells.is_guest() ? phone.cells.home : *topology_.find_partner(phone.cells.home));
+  if (count_working_routes(phone, other) <= count_working_routes(phone, phone.cells.serving))
+    return;
+  phone.cells.serving = other;
+  if (phone.route_count > 0) {
+    ++record_.get_nearest_bin(now).move_count;
+    return;
+  }
+  // The phone has given up the other cell's routes, so the end of a pause does not restore them.
+  for (Route& route : phone.routes) {
+    if (topology_.get_cell_index({Role::kProxy, route.proxy_index}) != other) route = {};
+  }
+}
+
+int RouteLedger::count_working_routes(const PhoneState& phone, std::size_t cell_index) const {
   int route_count = 0;
   unsigned zone_mask = 0;
   for (const Route& route : phone.routes) {
+    const NodeId proxy{Role::kProxy, route.proxy_index};
     if (!route.is_validated || !route.has_mapping ||
+        topology_.get_cell_index(proxy) != cell_index ||
         (phone.applied_change_count > 0 &&
          changes_[phone.applied_change_count - 1].stopped_proxies[route.proxy_index])) {
       continue;
     }
     ++route_count;
-    zone_mask |= 1U << (route.proxy_index % topology_.zone_count);
+    zone_mask |= 1U << topology_.get_zone_index(proxy);
   }
   const bool spans_zones = topology_.zone_count < 3 || std::popcount(zone_mask) >= 3;
   return std::min({route_count, spans_zones ? 3 : 2, topology_.route_count});
@@ -370,12 +413,13 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
   const bool is_third = phone.route_count == 2;
   const Duration interval = topology_.keepalive_interval;
   const RunTime start = phone.repair_start + (phone.awaits_uplink ? interval : 0s);
-  if (now <= start + (is_third ? get_third_route_time(interval) : get_second_route_time(interval)))
-    return;
+  const RunTime due_time =
+      start + (is_third ? get_third_route_time(interval) : get_second_route_time(interval));
+  if (now <= due_time) return;
 
-  const RunTime postponed = is_third
-                                ? timeline_->compute_third_route_deadline(start, backlog_time_)
-                                : timeline_->compute_second_route_deadline(start, backlog_time_);
+  const CellTimeline& cell = timeline_->select_cell(phone.cells, {start, due_time});
+  const RunTime postponed = is_third ? cell.compute_third_route_deadline(start, backlog_time_)
+                                     : cell.compute_second_route_deadline(start, backlog_time_);
   const Duration loss_delay = kFirstLossDelay * ((1 << phone.control_loss_count) - 1);
   const RunTime deadline = extend_by_link_outages(phone_index, {start, postponed + loss_delay});
   const bool is_overtaken =
@@ -401,7 +445,8 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
 
 void RouteLedger::add_blackout(std::uint32_t phone_index, RunTime now) {
   PhoneState& phone = phones_[phone_index];
-  Blackout blackout{.interval = {now}, .listed_proxies = phone.listed_proxies};
+  Blackout blackout{
+      .interval = {now}, .listed_proxies = phone.listed_proxies, .cells = phone.cells};
   for (const Route& route : phone.routes) {
     if (route.has_mapping && (route.is_validated || route.is_crashed))
       blackout.lost_proxies.push_back(route.proxy_index);
@@ -418,8 +463,14 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
     return end > start && flight.overlaps({start, end});
   };
 
+  const CellTimeline& cell =
+      timeline_->select_cell(blackout.cells, {start, start + kDeliveryBound});
+  const bool must_move = &cell != &timeline_->get_cell(blackout.cells.serving);
+  if (must_move && cell.has_overload(Role::kProxy, get_overload_window(flight.start)))
+    return Exemption::kOverload;
+
   RunTime list_return_time =
-      timeline_->compute_second_route_deadline(start + kMembershipUpdateTime);
+      must_move ? start : cell.compute_second_route_deadline(start + kMembershipUpdateTime);
   for (const std::size_t index : blackout.listed_proxies.get_indexes()) {
     const ProxyFailure* const failure = timeline_->find_ongoing_failure(index, start);
     list_return_time =
@@ -427,8 +478,8 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
   }
   if (covers_flight(list_return_time)) return Exemption::kNoRoute;
 
-  RunTime end = std::max(timeline_->compute_second_route_deadline(start), list_return_time);
-  for (const Interval& outage : timeline_->get_store_outages()) {
+  RunTime end = std::max(cell.compute_second_route_deadline(start), list_return_time);
+  for (const Interval& outage : cell.get_store_outages()) {
     if (outage.overlaps({start, end}) && outage.overlaps(flight)) return Exemption::kNoRecord;
   }
   // A phone that sends opens a route itself.

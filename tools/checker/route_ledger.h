@@ -53,7 +53,7 @@ class RouteLedger {
   // The access network lost a control datagram, so the current repair gets one more timeout.
   void record_control_loss(std::uint32_t phone_index, RunTime now);
   // A message has waited for a timeout. Just after an overload, that shows a remaining backlog.
-  void record_late_delivery(RunTime now);
+  void record_late_delivery(std::uint32_t phone_index, RunTime now);
   // The phone's own link carries nothing during `outage`. A repeated call has no effect.
   void record_link_outage(std::uint32_t phone_index, const Interval& outage);
   [[nodiscard]] std::span<const Interval> get_link_outages(std::uint32_t phone_index) const;
@@ -63,6 +63,12 @@ class RouteLedger {
   // Judges the repairs that are incomplete at `now`, and takes the final census.
   void finish_run(RunTime now);
 
+  // The first proxy in a new flow's route list shows its home.
+  [[nodiscard]] PhoneCells get_cells(std::uint32_t phone_index) const {
+    return phones_[phone_index].cells;
+  }
+  // Returns since when the phone has had no working route, or `now` if it has one.
+  [[nodiscard]] RunTime find_route_loss_time(std::uint32_t phone_index, RunTime now);
   [[nodiscard]] int count_routes(std::uint32_t phone_index, RunTime now);
   // Returns whether the phone has had a working route ever since it last had all of them.
   [[nodiscard]] bool has_kept_route(std::uint32_t phone_index, RunTime now);
@@ -101,6 +107,7 @@ class RouteLedger {
     ListedProxies listed_proxies;
     std::uint16_t repair_event = kNoIndex;  // Whose failure has caused the current repair.
     CompactTime failed_at{};                // Of that failure.
+    PhoneCells cells;
     MissingRouteCause cause = MissingRouteCause::kNoFlow;
     std::uint8_t route_count = 0;
     std::uint8_t control_loss_count = 0;
@@ -132,6 +139,7 @@ class RouteLedger {
     Interval interval;  // Until it had a route again.
     absl::InlinedVector<std::uint16_t, 4> lost_proxies;
     ListedProxies listed_proxies;
+    PhoneCells cells;
   };
 
   void read_proxy_changes(RunTime now);
@@ -144,7 +152,9 @@ class RouteLedger {
   void expire_mappings(std::uint32_t phone_index, RunTime now);
   // Counts the routes again. `cause` applies if there are fewer.
   void update_route_count(std::uint32_t phone_index, RunTime now, MissingRouteCause cause);
-  [[nodiscard]] int count_working_routes(const PhoneState& phone) const;
+  // A message's routes are in one cell, so the phone is in the one in which it has most.
+  void update_serving_cell(std::uint32_t phone_index, RunTime now);
+  [[nodiscard]] int count_working_routes(const PhoneState& phone, std::size_t cell_index) const;
   // Returns the number of routes at which the repair of a phone with `route_count` ends.
   [[nodiscard]] int get_repair_goal(int route_count) const;
   static void start_repair(PhoneState& phone, RunTime now);
@@ -168,7 +178,7 @@ class RouteLedger {
   Duration backlog_time_{};  // The longest that an overload has outlasted its cause.
   std::size_t once_complete_count_ = 0;
   std::uint64_t census_position_ = 0;  // The bin's index times the phone count, plus the phone's.
-  bool has_three_zones_ = true;
+  std::vector<bool> has_three_zones_;  // By cell index.
 };
 
 }  // namespace sigedge::checker

@@ -44,6 +44,7 @@ void TimeBin::merge_from(const TimeBin& other) {
   fallback_stream_count += other.fallback_stream_count;
   abandoned_stream_count += other.abandoned_stream_count;
   overflow_count += other.overflow_count;
+  move_count += other.move_count;
   for (const Direction direction : kDirections) {
     datagram_counts[direction] += other.datagram_counts[direction];
   }
@@ -58,6 +59,7 @@ void ResourceBin::merge_from(const ResourceBin& other) {
   datagrams_received += other.datagrams_received;
   rss_bytes += other.rss_bytes;
   resident_flows += other.resident_flows;
+  copy_lag_s = std::max(copy_lag_s, other.copy_lag_s);
   for (const auto& [name, count] : other.counters) counters[name] += count;
 }
 
@@ -142,6 +144,7 @@ void RunRecord::merge_from(RunRecord other) {
   if (other.listener_phones) listener_phones = std::move(other.listener_phones);
   merge_bins(bins, other.bins);
   final_routes.merge_from(other.final_routes);
+  cells.merge_from(other.cells);
   merge_bins(packets_by_second, other.packets_by_second);
   merge_bins(covered_packets_by_second, other.covered_packets_by_second);
   for (const auto& [role, role_bins] : other.resources_by_role) {
@@ -155,6 +158,7 @@ void RunRecord::merge_from(RunRecord other) {
     append_elements(flows_by_required_copies[copies].values,
                     other.flows_by_required_copies[copies].values);
   }
+  append_elements(copied_flows.values, other.copied_flows.values);
   append_elements(stores, other.stores);
 }
 

@@ -121,6 +121,7 @@ struct TimeBin {
   std::uint64_t fallback_stream_count = 0;   // TCP connections that phones opened for datagrams.
   std::uint64_t abandoned_stream_count = 0;  // Unanswered ones that the generator closed early.
   std::uint64_t overflow_count = 0;          // Datagrams that the generator's own sockets dropped.
+  std::uint64_t move_count = 0;  // Phones that left a cell in which they had a working route.
   PerDirection<std::uint64_t> datagram_counts;  // Sent by phones, and received by their NATs.
   Histogram added_delay;
   // Until the sender of an undelivered message was told that it had failed; 12 s if it was not.
@@ -147,6 +148,7 @@ struct ResourceBin {
   std::uint64_t datagrams_received = 0;
   std::uint64_t rss_bytes = 0;  // This and `resident_flows` are read at the end of the bin.
   std::uint64_t resident_flows = 0;
+  double copy_lag_s = 0;                          // The highest that a store reports.
   std::map<std::string, std::uint64_t> counters;  // The increase of each that has changed.
 
   void merge_from(const ResourceBin& other);
@@ -155,9 +157,11 @@ struct ResourceBin {
 // The contents of one store's disk after the run.
 struct StoreListing {
   std::string name;
-  Fingerprints records;
+  Fingerprints records;  // Of its own cell.
   std::size_t max_record_size = 0;
-  std::uint64_t write_count = 0;  // Write requests received, across restarts.
+  std::uint64_t write_count = 0;           // Write requests received, across restarts.
+  Fingerprints copied_records;             // Of the cell whose partner its own is.
+  std::uint64_t foreign_record_count = 0;  // Of any other cell.
 };
 
 // Returns the whole number of seconds that divides `duration` into few enough bins.
@@ -209,6 +213,7 @@ struct RunRecord {
   std::optional<ListenerStatistics> listener_phones;  // Of one thread.
   std::vector<TimeBin> bins;
   RouteCensus final_routes;
+  CellStatistics cells;
   std::vector<PacketCounts> packets_by_second;
   std::vector<PacketCounts> covered_packets_by_second;
   std::map<std::string, std::vector<ResourceBin>> resources_by_role;
@@ -217,6 +222,7 @@ struct RunRecord {
 
   // Established flows, indexed by the number of replicas that must still hold their record.
   std::array<Fingerprints, 3> flows_by_required_copies;
+  Fingerprints copied_flows;  // Those that must be in their home's partner.
   std::vector<StoreListing> stores;
 };
 

@@ -33,13 +33,12 @@ struct RecordSerializer<std::optional<T>> {
 };
 
 // The library's own macros support only nlohmann::json.
-#define SIGEDGE_DEFINE_RECORD_TYPE(READ_FIELD, Type, ...)                                          \
+#define SIGEDGE_DEFINE_RECORD_TYPE(Type, ...)                                                      \
   void to_json(RecordJson& nlohmann_json_j, const Type& nlohmann_json_t) {                         \
     NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__)                                             \
   }                                                                                                \
   void from_json(const RecordJson& nlohmann_json_j, std::type_identity_t<Type>& nlohmann_json_t) { \
-    [[maybe_unused]] const Type nlohmann_json_default_obj;                                         \
-    NLOHMANN_JSON_PASTE(READ_FIELD, __VA_ARGS__)                                                   \
+    NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, __VA_ARGS__)                                           \
   }
 
 template <typename T, auto Last, auto First>
@@ -71,40 +70,41 @@ void from_json(const RecordJson& input, Histogram& histogram) {
   histogram = {{counts.begin(), counts.end()}, input.at("maximum").get<Duration>()};
 }
 
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, Violation, count, example)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RouteCensus, phones_by_route_count, phones_by_cause)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, PacketCounts, control_count, message_packet_count,
-                           demand_count)
-// Records of release 0.2.0 lack some fields of TimeBin and ResourceBin.
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, TimeBin, sent_count, undelivered_count,
-                           uplink_sent_count, uplink_undelivered_count, established_count,
-                           refused_count, fallback_stream_count, abandoned_stream_count,
-                           overflow_count, datagram_counts, added_delay, refusal_delay,
-                           generator_lag, routes)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, TakeoverSamples, delays, undelivered_counts,
-                           repair_times, third_route_times, unrepaired_count)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, ExemptMessages, message_count, phone_count,
-                           first_scheduled_at, last_scheduled_at)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MessageRecord, phone_index, size, direction,
-                           network_delay, scheduled_at, transmitted_at, delivered_at,
-                           acknowledged_at, first_proxy_index, transmission_count, is_rejected,
-                           is_excluded, exemption)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, ResourceBin, cpu_s, datagrams_received,
-                           rss_bytes, resident_flows, counters)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, Interval, start, end)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MachineSample, interval, cpu_s, thread_cpu_s,
-                           received_packet_count, sent_packet_count, link_drop_count,
-                           socket_drop_count)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MachineRecord, name, role, connect_interval, samples)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, StoreListing, name, records, max_record_size,
-                           write_count)
-SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RunRecord, duration, bin_width, shard_count,
-                           shard_indexes, invalid_reasons, violations, exemptions, messages,
-                           counters, connect_duration, latency, added_delay, unfiltered_added_delay,
+SIGEDGE_DEFINE_RECORD_TYPE(Violation, count, example)
+SIGEDGE_DEFINE_RECORD_TYPE(CellCensus, resident_counts, guest_counts)
+SIGEDGE_DEFINE_RECORD_TYPE(CellStatistics, unaffected_added_delay, unaffected_undelivered_count,
+                           unaffected_route_loss_count, guest_added_delay, admission_times,
+                           abandoned_flow_ages)
+SIGEDGE_DEFINE_RECORD_TYPE(RouteCensus, phones_by_route_count, phones_by_cause, cells)
+SIGEDGE_DEFINE_RECORD_TYPE(PacketCounts, control_count, message_packet_count, demand_count)
+SIGEDGE_DEFINE_RECORD_TYPE(TimeBin, sent_count, undelivered_count, uplink_sent_count,
+                           uplink_undelivered_count, established_count, refused_count,
+                           fallback_stream_count, abandoned_stream_count, overflow_count,
+                           datagram_counts, added_delay, refusal_delay, generator_lag, routes,
+                           move_count)
+SIGEDGE_DEFINE_RECORD_TYPE(TakeoverSamples, delays, undelivered_counts, repair_times,
+                           third_route_times, unrepaired_count)
+SIGEDGE_DEFINE_RECORD_TYPE(ExemptMessages, message_count, phone_count, first_scheduled_at,
+                           last_scheduled_at)
+SIGEDGE_DEFINE_RECORD_TYPE(MessageRecord, phone_index, size, direction, network_delay, scheduled_at,
+                           transmitted_at, delivered_at, acknowledged_at, first_proxy_index,
+                           transmission_count, is_rejected, is_excluded, exemption)
+SIGEDGE_DEFINE_RECORD_TYPE(ResourceBin, cpu_s, datagrams_received, rss_bytes, resident_flows,
+                           copy_lag_s, counters)
+SIGEDGE_DEFINE_RECORD_TYPE(Interval, start, end)
+SIGEDGE_DEFINE_RECORD_TYPE(MachineSample, interval, cpu_s, thread_cpu_s, received_packet_count,
+                           sent_packet_count, link_drop_count, socket_drop_count)
+SIGEDGE_DEFINE_RECORD_TYPE(MachineRecord, name, role, connect_interval, samples)
+SIGEDGE_DEFINE_RECORD_TYPE(StoreListing, name, records, max_record_size, write_count,
+                           copied_records, foreign_record_count)
+SIGEDGE_DEFINE_RECORD_TYPE(RunRecord, duration, bin_width, shard_count, shard_indexes,
+                           invalid_reasons, violations, exemptions, messages, counters,
+                           connect_duration, latency, added_delay, unfiltered_added_delay,
                            fault_free_added_delay, generator_lag, takeover_by_event, bins,
                            final_routes, packets_by_second, covered_packets_by_second,
                            resources_by_role, flows_by_required_copies, stores, connect_times,
-                           resumption_delay, machines, forwarding_failure_count)
+                           resumption_delay, machines, forwarding_failure_count, cells,
+                           copied_flows)
 
 Bytes encode_run_record(const RunRecord& record) { return RecordJson::to_cbor(record); }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/quote.h"
+#include "checker/cell_checks.h"
 #include "checker/promise_bounds.h"
 #include "protocol/limits.h"
 #include "protocol/partition_map.h"
@@ -18,9 +19,9 @@ constexpr std::size_t kGoodputWindowBinCount = 5;
 constexpr double kMaxOwnDropFraction = 0.001;
 constexpr Duration kOwnDropWindow = 5s;
 // Lost packets can cause the violations of the rules that start like this.
-constexpr auto kLossSensitiveRules =
-    std::to_array<std::string_view>({"P2", "P5", "P6", "P8", "I8", "expect.", "a call",
-                                     "a phone was", "a request", "a transaction"});
+constexpr auto kLossSensitiveRules = std::to_array<std::string_view>(
+    {"P2", "P5", "P6", "P8", "I8", "expect.", "a call", "a phone was", "a request", "a transaction",
+     "Home", "Partner: a phone"});
 
 void check_validity(const RunDescription& description, RunRecord& record) {
   std::vector<std::size_t> expected_indexes(std::max<std::size_t>(record.shard_count, 1));
@@ -215,7 +216,7 @@ std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>&
 // A `key` whose last part starts with "max_" is an upper limit, and any other a lower one.
 void check_value(RunRecord& record, std::string_view key, std::string_view quantity, double value,
                  std::optional<double> limit) {
-  const bool is_maximum = key.starts_with("max_") || key.starts_with("window.max_");
+  const bool is_maximum = key.substr(key.find('.') + 1).starts_with("max_");
   if (!limit || (is_maximum ? value <= *limit : value >= *limit)) return;
   record.add_violation(fmt::format("expect.{}", key),
                        fmt::format("{} is {:g}, expected at {} {:g}", quantity, value,
@@ -388,12 +389,35 @@ void check_expectations(const Expectations& expected, RunResult& result) {
   }
 }
 
+void check_cell_expectations(const RunDescription& description, RunRecord& record) {
+  const CellExpectations& expected = description.expectations.cells;
+  const CellPeaks peaks = measure_cell_peaks(description, record);
+  const auto check_limit = std::bind_front(check_value, std::ref(record));
+  check_limit("cells.max_unaffected_undelivered", "the count",
+              record.cells.unaffected_undelivered_count, expected.max_unaffected_undelivered);
+  check_limit("cells.max_unaffected_route_losses", "the count",
+              record.cells.unaffected_route_loss_count, expected.max_unaffected_route_losses);
+  check_duration(record, "cells.max_unaffected_added_delay_p99_ms", "the added delay",
+                 record.cells.unaffected_added_delay.get_quantile(0.99),
+                 expected.max_unaffected_added_delay_p99);
+  check_limit("cells.max_copy_lag_ms", "the lag that the stores reported before any fault",
+              1000 * peaks.copy_lag_s, to_milliseconds(expected.max_copy_lag));
+  check_limit("cells.min_guests", "the peak count", peaks.guest_count, expected.min_guests);
+  check_limit("cells.max_guests", "the peak count", peaks.guest_count, expected.max_guests);
+  check_limit("cells.max_moves_per_s", "the peak rate", peaks.moves_per_s,
+              expected.max_moves_per_s);
+  check_limit("cells.max_misplaced_percent", "the share at the end",
+              measure_misplaced_percent(record.final_routes, description.cell_shares),
+              expected.max_misplaced_percent);
+}
+
 }  // namespace
 
 RunResult judge_run(const RunDescription& description, RunRecord record) {
   RunResult result{.record = std::move(record)};
   check_validity(description, result.record);
   result.stores = check_stores(description, result.record);
+  check_copies(result.record);
   result.goodput = measure_goodput(description, result.record);
   result.packet_rate_peak = check_packet_rate(description.events, result.record);
   for (const auto& [event_index, samples] : result.record.takeover_by_event) {
@@ -408,6 +432,7 @@ RunResult judge_run(const RunDescription& description, RunRecord record) {
   for (const WindowExpectations& window : description.expectations.windows) {
     check_window(window, description.events, result.record);
   }
+  if (!description.cell_shares.empty()) check_cell_expectations(description, result.record);
   check_own_losses(result);
   return result;
 }

@@ -25,6 +25,17 @@ struct WindowExpectations {
   std::optional<double> max_datagram_increase_percent;  // Over the rate before the first event.
 };
 
+struct CellExpectations {
+  Duration max_copy_lag = kNever;
+  std::optional<std::uint64_t> max_unaffected_undelivered;
+  std::optional<std::uint64_t> max_unaffected_route_losses;
+  std::optional<Duration> max_unaffected_added_delay_p99;
+  std::optional<std::uint64_t> min_guests;  // This and the next limit the peak.
+  std::optional<std::uint64_t> max_guests;
+  std::optional<double> max_moves_per_s;
+  std::optional<double> max_misplaced_percent;
+};
+
 // A scenario's own limits, which apply in addition to the promises.
 struct Expectations {
   std::optional<Duration> max_takeover;
@@ -48,6 +59,7 @@ struct Expectations {
   std::optional<double> max_packet_rate_ratio;
   std::optional<double> min_all_routes_percent;  // At the end of the run.
   std::vector<WindowExpectations> windows;
+  CellExpectations cells;
 };
 
 struct EventSummary {
@@ -65,6 +77,8 @@ struct RunDescription {
   Duration max_generator_lag = 100ms;  // At the 99th percentile.
   // A proxy may repeat a write after a store connection broke or the partition map changed.
   bool may_repeat_writes = false;
+  // Of all phones, by cell index, according to the final weights. Empty with one cell.
+  std::vector<double> cell_shares;
 };
 
 struct StoreSummary {

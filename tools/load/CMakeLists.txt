@@ -10,3 +10,8 @@ add_executable(sigedge-load main.cc)
 target_link_libraries(sigedge-load PRIVATE sigedge_load CLI11::CLI11)
 # The command-line parser runs once, and compiles twice as fast unoptimized.
 target_compile_options(sigedge-load PRIVATE -O0)
+
+add_library(sigedge-clock-offset MODULE preload/clock_offset.c)
+set_target_properties(sigedge-clock-offset PROPERTIES
+  PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_dependencies(sigedge-load sigedge-clock-offset)

@@ -53,10 +53,12 @@ bool is_placed_in_overload(const checker::CallHistory& call, const LaneState& st
   const checker::Interval set_up{
       call.placed_at - state.scenario.calls->expectations.recovery_time,
       std::min({call.rang_at, call.final_response_at, call.placed_at + timing::kMaxTakeoverDelay})};
-  return state.routes.get_timeline().has_overloaded_gateway(set_up) ||
-         std::ranges::any_of(call.phone_indexes, [&](std::uint32_t phone_index) {
-           return state.routes.are_routes_overloaded(phone_index, set_up);
-         });
+  return std::ranges::any_of(call.phone_indexes, [&](std::uint32_t phone_index) {
+    const checker::CellTimeline& cell =
+        state.routes.get_timeline().get_cell(state.routes.get_cells(phone_index).serving);
+    return cell.has_overload(Role::kGateway, set_up) ||
+           state.routes.are_routes_overloaded(phone_index, set_up);
+  });
 }
 
 // No node notices a shorter pause or isolation, so it only delays messages.
@@ -75,14 +77,24 @@ Duration compute_stalled_time(const checker::CallHistory& call, const Scenario& 
   return stalled_time;
 }
 
+// A core node's fault concerns every cell, unless it is part of its region's.
+checker::CellSet list_cells(const Event& event, const checker::Topology& topology) {
+  checker::CellSet cells;
+  for (const auto* nodes : {&event.nodes, &event.peer_nodes}) {
+    for (const NodeId& node : *nodes) cells.set(topology.get_cell_index(node));
+  }
+  return cells.none() ? ~cells : cells;
+}
+
 std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   std::vector<checker::CallFault> faults;
   for (const Event& event : scenario.events) {
     const bool is_limit =
         event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
-    if (event.is_node_action() && event.action != Action::kAdd && !is_brief(event) && !is_limit &&
-        !event.is_overload) {
-      faults.push_back({event.time, list_failed_core_nodes(event), may_change_core_nodes(event)});
+    if (event.is_node_action() && event.action != Action::kAdd &&
+        event.action != Action::kSetWeight && !is_brief(event) && !is_limit && !event.is_overload) {
+      faults.push_back({event.time, list_failed_core_nodes(event), may_change_core_nodes(event),
+                        list_cells(event, scenario.topology)});
     }
   }
   return faults;
@@ -265,6 +277,10 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
       .caller_delay = fleet_.get_one_way_delay(caller_index),
       .callee_delay = fleet_.get_one_way_delay(callee_index),
       .placed_at = scheduled_at};
+  for (const std::uint32_t phone_index : history.phone_indexes) {
+    const checker::PhoneCells cells = state_.routes.get_cells(phone_index);
+    history.cells.set(cells.home).set(cells.serving);
+  }
   calls_.push_back(
       {{{caller_index, callee_index}}, Call(std::move(plan), std::move(history), call_output_)});
   flush_call(net::read_monotonic_time(), calls_.size() - 1);

@@ -9,14 +9,17 @@ std::vector<std::size_t> CallSettings::resolve_target(std::string_view target,
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < core_node_count; ++index) {
     if (target == "core:all" || target == fmt::format("core:{}", index) ||
-        target == fmt::format("zone:{}", index % zone_count)) {
+        target == fmt::format("region:{}", get_core_region(index)) ||
+        target == fmt::format("zone:{}", get_core_region(index) * zone_count +
+                                             index % core_nodes_per_region % zone_count)) {
       indexes.push_back(index);
     }
   }
   return indexes;
 }
 
-std::optional<CallSettings> read_call_settings(const service::ConfigValue& root) {
+std::optional<CallSettings> read_call_settings(const service::ConfigValue& root,
+                                               std::size_t region_count) {
   const service::ConfigValue table = root["calls"];
   if (!table.is_present()) return std::nullopt;
   // Kamailio replaces the simulated core, and a phone registers only once.
@@ -25,8 +28,9 @@ std::optional<CallSettings> read_call_settings(const service::ConfigValue& root)
   }
 
   CallSettings calls{.rate_per_s = table["rate_per_s"].read_number(0.001, 1e6)};
-  calls.core_node_count = table["core_nodes"].read_integer<std::size_t>(
-      1, checker::kMaxCoreNodeCount, calls.core_node_count);
+  calls.core_nodes_per_region = table["core_nodes"].read_integer<std::size_t>(
+      1, checker::kMaxCoreNodeCount / region_count, calls.core_nodes_per_region);
+  calls.core_node_count = region_count * calls.core_nodes_per_region;
   calls.core_process_count =
       table["core_processes"].read_integer<std::size_t>(1, 64, calls.core_process_count);
   calls.core_memory_mb =

@@ -11,7 +11,8 @@ namespace sigedge::load {
 
 struct CallSettings {
   double rate_per_s = 0;
-  std::size_t core_node_count = 2;
+  std::size_t core_node_count = 2;  // Of all regions.
+  std::size_t core_nodes_per_region = 2;
   std::size_t core_process_count = 2;
   std::size_t core_memory_mb = 256;
   Duration min_ring_time = 2s;
@@ -23,12 +24,17 @@ struct CallSettings {
   double powered_off_callee_probability = 0;
   checker::CallExpectations expectations;
 
-  // Returns the core nodes that core:INDEX, core:all or zone:INDEX selects.
+  [[nodiscard]] std::size_t get_core_region(std::size_t core_index) const {
+    return core_index / core_nodes_per_region;
+  }
+  // Returns the core nodes that core:INDEX, core:all, zone:INDEX or region:INDEX selects. They are
+  // in the zones of their region's first cell.
   [[nodiscard]] std::vector<std::size_t> resolve_target(std::string_view target,
                                                         std::size_t zone_count) const;
 };
 
 // `root` is the whole scenario. Returns nothing if it has no [calls] table.
-std::optional<CallSettings> read_call_settings(const service::ConfigValue& root);
+std::optional<CallSettings> read_call_settings(const service::ConfigValue& root,
+                                               std::size_t region_count);
 
 }  // namespace sigedge::load

@@ -1,5 +1,7 @@
 #include "load/core_sender.h"
 
+#include <absl/algorithm/container.h>
+
 #include "load/sip_connection.h"
 #include "load/test_message.h"
 #include "sip/message_editor.h"
@@ -41,6 +43,9 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
       probe_timer_(state.loop, [this] { send_probes(); }) {
   if (state.scenario.calls) return;  // Kamailio is the core.
   gateways_.resize(state.context.gateway_addresses.size());
+  for (std::size_t index = 0; index < gateways_.size(); ++index)
+    gateways_[index].region_index =
+        state.scenario.topology.get_region_index({Role::kGateway, index});
   const std::size_t worker_count = state.scenario.cluster.gateway_worker_count;
   const std::size_t count =
       1 + kConnectionsPerGatewayWorker * (worker_count - 1) / state.lane.count;
@@ -62,25 +67,30 @@ void CoreSender::send_message(checker::MessageIndex index) {
 
 void CoreSender::send_untracked_message(
     const std::function<Bytes(std::size_t gateway_index)>& make_message) {
-  const std::vector<Gateway*> candidates = list_candidates();
+  const std::vector<Gateway*> candidates = list_candidates(0);
   if (candidates.empty()) return;
   Connection& connection =
       *state_.random.select_element(state_.random.select_element(candidates)->established);
   connection.stream->write(make_message(connection.gateway_index));
 }
 
-std::vector<CoreSender::Gateway*> CoreSender::list_candidates() {
+std::vector<CoreSender::Gateway*> CoreSender::list_candidates(std::size_t region_index) {
   std::vector<Gateway*> candidates;
   const MonotonicTime now = net::read_monotonic_time();
   int best_score = 0;
   for (Gateway& gateway : gateways_) {
-    if (gateway.established.empty()) continue;
+    if (gateway.established.empty() || gateway.region_index != region_index) continue;
     const int score = (gateway.is_available ? 2 : 0) + (is_preferred(gateway, now) ? 1 : 0);
     if (score > best_score) candidates.clear();
     best_score = std::max(best_score, score);
     if (score == best_score) candidates.push_back(&gateway);
   }
   return candidates;
+}
+
+bool CoreSender::has_core_failed(std::size_t region_index, MonotonicTime now) const {
+  return state_.scenario.topology.region_count > 1 && now >= state_.origin &&
+         state_.routes.get_timeline().lacks_gateways(region_index, now - state_.origin);
 }
 
 bool CoreSender::is_preferred(const Gateway& gateway, MonotonicTime now) const {
@@ -90,8 +100,9 @@ bool CoreSender::is_preferred(const Gateway& gateway, MonotonicTime now) const {
 // Kamailio repeats every unanswered request. The simulated phones send no responses, and a copy
 // through a gateway that works would only hide that gateway's delay.
 void CoreSender::repeat_unanswered_messages(Connection& connection, MonotonicTime now) {
-  if (is_preferred(gateways_[connection.gateway_index], now)) return;
-  const std::vector<Gateway*> candidates = list_candidates();
+  const Gateway& gateway = gateways_[connection.gateway_index];
+  if (is_preferred(gateway, now)) return;
+  const std::vector<Gateway*> candidates = list_candidates(gateway.region_index);
   if (candidates.empty() || !is_preferred(*candidates.front(), now)) return;
   for (auto& indexes = connection.sent_indexes; !indexes.empty(); indexes.pop_front()) {
     const checker::MessageIndex index = indexes.front();
@@ -120,8 +131,22 @@ void CoreSender::send_probes() {
 
 // Messages of equal size stay adjacent up to the proxies, which can then send them as one packet.
 void CoreSender::flush_messages() {
-  const std::vector<Gateway*> candidates = list_candidates();
-  if (candidates.empty()) return;
+  std::vector<std::vector<Connection*>> connections_by_region(
+      state_.scenario.topology.region_count);
+  std::vector<std::size_t> working_regions;
+  const MonotonicTime now = net::read_monotonic_time();
+  for (std::size_t region_index = 0; region_index < connections_by_region.size(); ++region_index) {
+    const std::vector<Gateway*> candidates = list_candidates(region_index);
+    for (Gateway* gateway : candidates) {
+      connections_by_region[region_index].push_back(
+          state_.random.select_element(gateway->established));
+    }
+    if (!candidates.empty() && !has_core_failed(region_index, now) &&
+        (connections_by_region.size() == 1 || candidates.front()->is_available)) {
+      working_regions.push_back(region_index);
+    }
+  }
+  if (working_regions.empty()) return;
   std::vector<std::pair<std::uint32_t, checker::MessageIndex>> messages;
   for (const checker::MessageIndex index : std::exchange(unsent_indexes_, {})) {
     if (!state_.messages.is_in_flight(index)) continue;
@@ -129,12 +154,11 @@ void CoreSender::flush_messages() {
   }
   std::ranges::sort(messages);
 
-  std::vector<Connection*> connections;
-  connections.reserve(candidates.size());
-  for (Gateway* gateway : candidates) {
-    connections.push_back(state_.random.select_element(gateway->established));
-  }
   for (const auto& [size, index] : messages) {
+    std::size_t region_index = state_.messages.find_message(index)->core_region;
+    if (!absl::c_linear_search(working_regions, region_index))
+      region_index = working_regions[index % working_regions.size()];
+    const std::vector<Connection*>& connections = connections_by_region[region_index];
     write_message(*connections[hash_call_id(index) % connections.size()], index);
   }
 }
@@ -159,6 +183,7 @@ void CoreSender::handle_response(const Connection& connection, const sip::Messag
   if (response.cseq_method == "OPTIONS") {
     gateway.unanswered_since = kNoDeadline;
     gateway.is_available = response.status_code == 200;
+    flush_task_.schedule();
   }
   const std::optional<MessageTag> tag = find_rejected_tag(response);
   if (!tag) return;
@@ -168,7 +193,7 @@ void CoreSender::handle_response(const Connection& connection, const sip::Messag
     gateway.admitted_at = net::read_monotonic_time();
   }
   if (response.status_code == 503) {
-    std::vector<Gateway*> others = list_candidates();
+    std::vector<Gateway*> others = list_candidates(gateway.region_index);
     std::erase(others, &gateway);
     if (!others.empty() && state_.messages.record_failover(tag->message_index)) {
       const Gateway& other = *others[hash_call_id(tag->message_index) % others.size()];
@@ -185,6 +210,13 @@ void CoreSender::check_connections() {
     if (gateway.unanswered_since <= now - kProbeTimeout) gateway.is_available = false;
   }
   for (Connection& connection : connections_) {
+    if (Gateway& gateway = gateways_[connection.gateway_index];
+        has_core_failed(gateway.region_index, now)) {
+      gateway.is_available = false;
+      if (connection.stream) connection.stream->reset_on_destruction();
+      close_connection(connection);
+      continue;
+    }
     repeat_unanswered_messages(connection, now);
     if (connection.stream) {
       const std::uint64_t byte_count = connection.stream->read_acknowledged_byte_count();

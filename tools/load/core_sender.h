@@ -13,7 +13,11 @@ namespace sigedge::load {
 // say that they are preferred. It repeats a request that is unanswered at any other gateway. It
 // tries one other gateway after a 503, refuses the requests that an overloaded gateway has asked it
 // to, and sends a connection's unfinished requests again if it is closed or its TCP acknowledges
-// nothing. Not thread-safe.
+// nothing.
+//
+// Each region's core uses only that region's gateways, and fails with them. The other regions'
+// cores then take over its requests, the unfinished ones too, until one of its gateways answers a
+// probe with 200. Not thread-safe.
 class CoreSender {
  public:
   using MessageFactory = std::function<Bytes(checker::MessageIndex, std::size_t gateway_index)>;
@@ -36,6 +40,7 @@ class CoreSender {
   };
 
   struct Gateway {
+    std::size_t region_index = 0;
     std::vector<Connection*> established;
     MonotonicTime unanswered_since = kNoDeadline;  // Of its probes.
     bool is_available = true;
@@ -44,7 +49,8 @@ class CoreSender {
   };
 
   // Returns the gateways for new requests. It is empty if none has a connection.
-  [[nodiscard]] std::vector<Gateway*> list_candidates();
+  [[nodiscard]] std::vector<Gateway*> list_candidates(std::size_t region_index);
+  [[nodiscard]] bool has_core_failed(std::size_t region_index, MonotonicTime now) const;
   [[nodiscard]] bool is_preferred(const Gateway& gateway, MonotonicTime now) const;
   void send_probes();
   void repeat_unanswered_messages(Connection& connection, MonotonicTime now);

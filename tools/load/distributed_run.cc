@@ -68,10 +68,10 @@ Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
   if (!plan) return plan;
   for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway}) {
     const std::size_t count = std::ranges::count(plan->nodes, role, &cluster::Node::role);
-    if (count != scenario.topology.node_counts[role]) {
+    if (count != scenario.topology.get_total_node_count(role)) {
       return make_error("the plan in {} has {} {} nodes, expected {} as in the scenario",
                         directory.string(), count, to_string(role),
-                        scenario.topology.node_counts[role]);
+                        scenario.topology.get_total_node_count(role));
     }
   }
   if (plan->options.zone_count != scenario.topology.zone_count) {
@@ -104,7 +104,7 @@ Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& opt
   std::vector<std::string> overrides = {"proxy.handshake.source_rate_per_s=1000000",
                                         "proxy.handshake.source_burst=1000000",
                                         fmt::format("gateway.core.additional_ips=[{}]", core_ips)};
-  const std::size_t gateway_count = scenario.topology.node_counts[Role::kGateway];
+  const std::size_t gateway_count = scenario.topology.get_total_node_count(Role::kGateway);
   for (std::size_t index = 0; index < gateway_count; ++index) {
     overrides.push_back(fmt::format("gateway:{}.core.address={}", index,
                                     quote_text(to_string(cores[index % cores.size()]))));

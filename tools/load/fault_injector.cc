@@ -55,6 +55,7 @@ Result<> FaultInjector::apply_event(const Event& event) {
       event.action == Action::kLimitCpu || event.action == Action::kOverload) {
     return apply_timed_event(event);
   }
+  if (event.action == Action::kSetWeight) return set_weight(event);
   if (event.action == Action::kKill || event.is_restart()) kill_nodes(event.nodes);
   for (const std::size_t core_index : event.core_indexes) {
     if (Result<> applied = apply_core_event(core_index, event); !applied) return applied;
@@ -125,6 +126,16 @@ Result<> FaultInjector::apply_core_event(std::size_t core_index, const Event& ev
     return {};
   });
   return {};
+}
+
+Result<> FaultInjector::set_weight(const Event& event) {
+  cluster::Plan plan = supervisor_.get_plan();
+  const Result<> updated = cluster::update_plan(plan, [&]() -> Result<> {
+    plan.options.cells[event.cell_index].weight = event.weight;
+    return {};
+  });
+  for (const NodeId& node : event.nodes) supervisor_.send_signal(get_node(node), SIGHUP);
+  return updated;
 }
 
 // Sends every signal before it waits for any exit, so that a zone fails at one instant.
@@ -315,7 +326,8 @@ void FaultInjector::move_partitions(const NodeId& store, Action action,
   const auto operation = action == Action::kAdd ? cluster::join_node : cluster::drain_node;
   run_task(
       [=, this] {
-        return operation(supervisor_.get_plan(), get_node(store),
+        return operation(supervisor_.get_plan().select_cell(get_node(store).cell_id),
+                         get_node(store),
                          {.is_cancelled = [this] { return is_cancelled_.load(); }});
       },
       [this, on_success = std::move(on_success)](const Result<>& result) {

@@ -52,6 +52,7 @@ class FaultInjector final : public FaultSource {
   };
 
   Result<> apply_core_event(std::size_t core_index, const Event& event);
+  Result<> set_weight(const Event& event);
   void kill_nodes(const std::vector<NodeId>& nodes);
   Result<> restart_node(const NodeId& node, const Event& event);
   Result<> start_node(const NodeId& node);

@@ -35,8 +35,9 @@ void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
   set_default(settings.core_thread_count, settings.phone_thread_count / 3);
   set_default(settings.handshake_thread_count, std::thread::hardware_concurrency() / 2);
   // More concurrency than the proxies' threads can use would only cause refusals.
-  const std::size_t proxy_thread_count =
-      scenario.cluster.initial_node_counts[Role::kProxy] * scenario.cluster.handshake_thread_count;
+  const std::size_t proxy_thread_count = scenario.topology.get_cell_count() *
+                                         scenario.cluster.initial_node_counts[Role::kProxy] *
+                                         scenario.cluster.handshake_thread_count;
   set_default(settings.connect_concurrency,
               std::min(kHandshakesPerGeneratorThread * settings.handshake_thread_count,
                        kHandshakesPerProxyThread * proxy_thread_count / shard_count));
@@ -97,10 +98,11 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
     return make_error("phones.count is {}, expected at least the shard count ({})",
                       scenario.phones.count, shard.get_count());
   }
-  GeneratorContext context{.scenario = scenario,
-                           .shard = std::move(shard),
-                           .service_name = plan.options.service_name,
-                           .client_options = {.proxy_addresses = plan.get_addresses(Role::kProxy)}};
+  GeneratorContext context{
+      .scenario = scenario,
+      .shard = std::move(shard),
+      .service_name = plan.options.service_name,
+      .client_options = std::vector<client::ClientOptions>(scenario.topology.region_count)};
   apply_generator_defaults(context.scenario, context.shard.get_count());
   context.descriptors =
       std::make_unique<std::counting_semaphore<>>(count_available_descriptors(context.scenario));
@@ -110,6 +112,10 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
     if (node.role == Role::kListener) context.listeners.push_back(node);
     if (node.role != Role::kProxy) continue;
     context.proxy_addresses.push_back(node.address);
+    if (!node.is_spare) {
+      context.client_options[scenario.topology.get_region_index({node.role, node.index})]
+          .proxy_addresses.push_back(node.address);
+    }
     context.proxy_indexes[node.address] = node.index;
   }
   context.gateway_preference_ends =

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "load/route_frames.h"
+
 namespace sigedge::load {
 namespace {
 
@@ -58,7 +60,9 @@ void HandshakeQueue::record_result(MonotonicTime started_at,
   const MonotonicTime now = net::read_monotonic_time();
   if (result) {
     const FlowGrant& grant = result->grant;
-    state_.flows.record_grant(grant.flow_id, started_at, now, grant.expires_at - grant.issued_at);
+    const NodeId proxy{Role::kProxy, list_proxies(state_.context, grant.routes).indexes.front()};
+    state_.flows.record_grant(grant.flow_id, started_at, now, grant.expires_at - grant.issued_at,
+                              state_.scenario.topology.get_cell_index(proxy));
   } else if (result.error().retry_after) {
     state_.flows.record_refusal(now, *result.error().retry_after, result.error().was_admitted);
   } else {

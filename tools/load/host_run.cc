@@ -1,6 +1,7 @@
 #include "load/host_run.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <set>
 
@@ -31,6 +32,41 @@ std::string describe_roles(const std::vector<const cluster::Node*>& nodes) {
   std::set<std::string_view> names;
   for (const cluster::Node* node : nodes) names.insert(to_string(node->role));
   return fmt::format("{}", fmt::join(names, "+"));
+}
+
+// Returns the shortest time in which `address` accepts or refuses a connection.
+Duration measure_rtt(const SocketAddress& address, const IpAddress& source_ip) {
+  constexpr int kAttemptCount = 3;
+  Duration rtt = 2s;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    const MonotonicTime start = net::read_monotonic_time();
+    if (const auto socket = net::connect_tcp_socket(address, source_ip)) {
+      pollfd request{.fd = socket->get(), .events = POLLOUT};
+      poll(&request, 1, static_cast<int>(rtt / 1ms) + 1);
+    }
+    rtt = std::min(rtt, net::read_monotonic_time() - start);
+  }
+  return rtt;
+}
+
+// The network between the machines must provide the delay between regions.
+Result<> check_region_delay(const checker::Topology& topology, const cluster::Plan& plan,
+                            const cluster::Node& own_node) {
+  const auto get_region = [&](const cluster::Node& node) {
+    return topology.get_region_index({node.role, node.index});
+  };
+  std::set<std::size_t> measured_regions = {get_region(own_node)};
+  for (const cluster::Node& node : plan.nodes) {
+    if (!measured_regions.insert(get_region(node)).second) continue;
+    const Duration rtt = measure_rtt(node.admin_address, own_node.address.ip);
+    if (rtt >= topology.region_rtt * 9 / 10) continue;
+    return make_error(
+        "the round trip to {} in region {} takes {:.1f} ms, expected {:g} ms "
+        "(cluster.region_rtt_ms)",
+        node.name, get_region(node), checker::to_milliseconds(rtt),
+        checker::to_milliseconds(topology.region_rtt));
+  }
+  return {};
 }
 
 // Returns once every shard has stopped.
@@ -72,8 +108,12 @@ Result<checker::RunRecord> run_host(const Scenario& scenario,
   supervisor_options.ready_timeout =
       std::min<Duration>(start_time - net::read_monotonic_time(), 1h);
   supervisor_options.is_cancelled = is_interrupted;
+  supervisor_options.get_command_prefix = std::bind_front(make_clock_prefix, std::cref(scenario));
   cluster::Supervisor supervisor(*plan, supervisor_options);
   if (const Result<> started = supervisor.start_cluster(); !started) return started.error();
+  if (const Result<> checked = check_region_delay(scenario.topology, *plan, *nodes->front());
+      !checked)
+    return checked.error();
   fmt::print(stderr, "{} nodes are ready\n", nodes->size());
   machine.set_processes(list_running_processes(supervisor));
   const Result<MonotonicTime> completed_time = complete_start_time(start_time);

@@ -27,9 +27,19 @@ Result<> append_line(const std::string& path, std::string_view line) {
 std::vector<std::string> KamailioPool::list_addresses(const CallSettings& settings) {
   std::vector<std::string> addresses(settings.core_node_count);
   for (std::size_t index = 0; index < addresses.size(); ++index) {
-    addresses[index] = to_string(VirtualNetwork::get_core_node_address(index));
+    addresses[index] = to_string(VirtualNetwork::get_core_node_address(settings, index));
   }
   return addresses;
+}
+
+void KamailioPool::set_core_addresses(const Scenario& scenario, cluster::PlanOptions& options) {
+  options.core_addresses = list_addresses(*scenario.calls);
+  for (std::size_t cell_index = 0; cell_index < options.cells.size(); ++cell_index) {
+    for (std::size_t index = 0; index < options.core_addresses.size(); ++index) {
+      if (scenario.calls->get_core_region(index) == scenario.topology.get_cell_region(cell_index))
+        options.cells[cell_index].core_addresses.push_back(options.core_addresses[index]);
+    }
+  }
 }
 
 Result<std::unique_ptr<KamailioPool>> KamailioPool::start(const CallSettings& settings,

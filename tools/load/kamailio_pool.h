@@ -12,6 +12,8 @@ class KamailioPool {
  public:
   // Returns HOST:PORT of each node.
   static std::vector<std::string> list_addresses(const CallSettings& settings);
+  // Gives each cell the core nodes of its region.
+  static void set_core_addresses(const Scenario& scenario, cluster::PlanOptions& options);
   // Returns once every node is running. The arguments must outlive the pool.
   static Result<std::unique_ptr<KamailioPool>> start(const CallSettings& settings,
                                                      const cluster::Plan& plan,

@@ -165,11 +165,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   const bool has_started = now >= state_.origin;
   if (has_started) {
     measure_lag(now);
-    state_.routes.advance_time(now - state_.origin);
-    state_.covers_packet_rate =
-        state_.routes.get_timeline().covers_packet_rate(now - state_.origin);
-    state_.control_rates.set_node_change_count(
-        state_.routes.get_timeline().count_node_changes(now - state_.origin));
+    state_.advance_time(now - state_.origin);
   }
 
   handshakes_.start_waiting_jobs();

@@ -3,9 +3,11 @@
 #include "checker/connection_ledger.h"
 #include "checker/control_rate_checker.h"
 #include "checker/flow_ledger.h"
+#include "checker/home_ledger.h"
 #include "checker/message_ledger.h"
 #include "load/datagram_inspector.h"
 #include "load/generator_context.h"
+#include "load/scenario_cells.h"
 #include "load/seeded_random.h"
 #include "net/event_loop.h"
 
@@ -20,6 +22,21 @@ struct LaneState {
   void record_packets(std::uint32_t phone_index, MonotonicTime now,
                       const checker::PacketCounts& counts);
 
+  // Reads from the timeline what applies at `time`.
+  void advance_time(RunTime time);
+
+  [[nodiscard]] std::size_t get_phone_region(std::uint32_t phone_index) const {
+    return lane.get_phone_number(phone_index) % scenario.topology.region_count;
+  }
+  // Returns what the distance between regions adds to the phone's one-way delay to the proxy.
+  [[nodiscard]] Duration get_region_delay(std::uint32_t phone_index, std::size_t proxy_index) const;
+
+  // Of one cell, at present.
+  struct CellConditions {
+    bool covers_packet_rate = true;
+    std::size_t node_change_count = 0;  // With those of its partner.
+  };
+
   net::EventLoop& loop;
   const GeneratorContext& context;
   const Lane lane;
@@ -28,10 +45,11 @@ struct LaneState {
 
   SeededRandom random{scenario.seed, lane.index};
   MonotonicTime origin = kNoDeadline;  // Run time 0, once it is known.
-  bool covers_packet_rate = true;      // As the timeline says at present.
+  std::vector<CellConditions> cell_conditions{scenario.topology.get_cell_count()};
   checker::RunRecord record{scenario.duration};
   checker::RouteLedger routes{phone_count, scenario.topology, record};
   checker::MessageLedger messages{phone_count, record, routes, scenario.records_all_messages};
+  checker::HomeLedger homes{phone_count, list_cell_weights(scenario), record, routes};
   checker::ConnectionLedger connections{record, routes};
   checker::ControlRateChecker control_rates{phone_count, scenario.topology.keepalive_interval,
                                             record};

@@ -1,5 +1,7 @@
 #include "load/local_run.h"
 
+#include <absl/algorithm/container.h>
+
 #include "load/fault_injector.h"
 #include "load/interruption.h"
 #include "load/machine_monitor.h"
@@ -74,8 +76,8 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
   std::unique_ptr<VirtualNetwork> network;
   IpAddress core_ip = IpAddress::from_ipv4({127, 0, 0, 1});
   AddressPool phone_addresses{IpAddress::from_ipv4({127, 64, 0, 1}), 1 << 16};
-  if (scenario.calls || scenario.has_action(Action::kIsolate) ||
-      scenario.has_action(Action::kLimitPacketRate)) {
+  if (scenario.calls || scenario.topology.region_count > 1 ||
+      scenario.has_action(Action::kIsolate) || scenario.has_action(Action::kLimitPacketRate)) {
     Result<VirtualNetwork> entered = VirtualNetwork::enter(scenario);
     if (!entered) return entered.error();
     network = std::make_unique<VirtualNetwork>(*std::move(entered));
@@ -92,11 +94,15 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
   if (network) {
     plan_options.hosts = network->get_hosts();
     plan_options.base_port = kHostBasePort;
-    supervisor_options.get_command_prefix = [&](const cluster::Node& node) {
-      return network->get_command_prefix({node.role, node.index});
-    };
   }
-  if (scenario.calls) plan_options.core_addresses = KamailioPool::list_addresses(*scenario.calls);
+  supervisor_options.get_command_prefix = [&](const cluster::Node& node) {
+    cluster::Command prefix = make_clock_prefix(scenario, node);
+    if (network)
+      absl::c_move(network->get_command_prefix({node.role, node.index}),
+                   std::back_inserter(prefix));
+    return prefix;
+  };
+  if (scenario.calls) KamailioPool::set_core_addresses(scenario, plan_options);
   const Result<cluster::Plan> plan = cluster::create_plan(plan_options, options.directory);
   if (!plan) return plan.error();
   Result<GeneratorContext> context =

@@ -61,13 +61,23 @@ std::string format_counter_name(const service::MetricSample& sample) {
   return name;
 }
 
-Result<checker::StoreListing> list_store(const std::string& name, const std::string& directory) {
+Result<checker::StoreListing> list_store(const cluster::Plan& plan, const cluster::Node& store) {
   for (int attempt_count = 1;; ++attempt_count) {
-    checker::StoreListing listing{name};
-    const Result<> result = store::list_records(directory, [&](const SealedRecord& record) {
-      listing.records.values.push_back(checker::get_fingerprint(record.flow_id));
-      listing.max_record_size = std::max(listing.max_record_size, record.get_size());
-    });
+    checker::StoreListing listing{store.name};
+    const Result<> result =
+        store::list_records(*plan.get_data_directory(store), [&](const SealedRecord& record) {
+          const CellId home = get_key_cell(get_record_key_id(record));
+          const checker::Fingerprint fingerprint = checker::get_fingerprint(record.flow_id);
+          if (home == store.cell_id) {
+            listing.records.values.push_back(fingerprint);
+          } else if (static_cast<std::size_t>(home) < plan.options.cells.size() &&
+                     plan.get_cell(home).partner == store.cell_id) {
+            listing.copied_records.values.push_back(fingerprint);
+          } else {
+            ++listing.foreign_record_count;
+          }
+          listing.max_record_size = std::max(listing.max_record_size, record.get_size());
+        });
     if (result) return listing;
     if (attempt_count == kMaxListingAttemptCount) return result.error();
   }
@@ -107,7 +117,7 @@ checker::RunRecord NodeMonitor::list_stores(const cluster::Plan& plan) {
     if (node.role != Role::kStore || !std::filesystem::exists(*plan.get_data_directory(node)))
       continue;
     listings.push_back(
-        std::async(std::launch::async, list_store, node.name, *plan.get_data_directory(node)));
+        std::async(std::launch::async, list_store, std::cref(plan), std::cref(node)));
   }
   for (auto& future : listings) {
     Result<checker::StoreListing> listing = future.get();
@@ -186,6 +196,7 @@ void NodeMonitor::add_metrics(const cluster::ProcessEntry& process,
                               const service::MetricSamples& metrics, checker::ResourceBin& bin) {
   ProcessCounters& counters = counters_by_pid_[process.pid];
   counters.flow_count = static_cast<std::uint64_t>(metrics.sum_values("sigedge_flows"));
+  bin.copy_lag_s = std::max(bin.copy_lag_s, metrics.sum_values("sigedge_store_copy_lag_seconds"));
   for (const service::MetricSample& sample : metrics.samples) {
     if (!sample.name.ends_with("_total") || sample.name.ends_with("_seconds_total")) continue;
     const std::string name = format_counter_name(sample);

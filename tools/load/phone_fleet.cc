@@ -239,10 +239,10 @@ void PhoneFleet::ignore_fragments(std::uint32_t phone_index) {
 
 void PhoneFleet::close_phone(std::uint32_t phone_index, RunTime end) {
   withdraw_phone(phone_index);
+  state_.routes.record_flow_end(phone_index, net::read_monotonic_time() - state_.origin);
   call_client(phone_index, [this](client::Client& client) { client.close_flow(now_); });
   timers_.set_deadline(phone_index, kNoDeadline);
   start_link_outage(phone_index, end);
-  state_.routes.record_flow_end(phone_index, now_ - state_.origin);
 }
 
 void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
@@ -305,7 +305,8 @@ void PhoneFleet::resume_phone(std::uint32_t phone_index, const client::SavedFlow
                             phone.nat.get_timeout());
 
   client::ClientOutput& output = *this;
-  phone.client.emplace(state_.context.client_options, state_.random, output);
+  phone.client.emplace(state_.context.client_options[state_.get_phone_region(phone_index)],
+                       state_.random, output);
   call_client(phone_index, [&](client::Client& client) {
     record_note(client.resume_flow(now, saved) ? "flow resumed" : "saved flow expired");
   });
@@ -315,6 +316,7 @@ void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
   Phone& phone = phones_[phone_index];
   current_index_ = phone_index;
   now_ = net::read_monotonic_time();
+  state_.routes.record_flow_end(phone_index, now_ - state_.origin);
   if (closes_flow) phone.client->close_flow(now_);
   phone.nat = generate_nat();
   ++phone.endpoint_generation;
@@ -347,6 +349,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   if (has_had_flow && !is_admission_check && request.reason != client::HandshakeReason::kRenewal &&
       !std::exchange(phone.is_rehandshaking, true)) {
     ++state_.record.counters[Counter::kRehandshakes];
+    state_.homes.record_rehandshake(current_index_, now_ - state_.origin);
   }
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
@@ -409,7 +412,8 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
 
 void PhoneFleet::start_client(std::uint32_t phone_index) {
   client::ClientOutput& output = *this;
-  phones_[phone_index].client.emplace(state_.context.client_options, state_.random, output);
+  phones_[phone_index].client.emplace(
+      state_.context.client_options[state_.get_phone_region(phone_index)], state_.random, output);
   call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
 }
 
@@ -427,13 +431,20 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   }
   Phone& phone = phones_[phone_index];
   if (phone.previous_flow) owners_by_flow_.erase(phone.previous_flow->key);
-  if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
+  const bool has_had_flow = phone.flow.key != 0;
+  if (has_had_flow) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
   phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = {result->secret}};
   owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
   const MonotonicTime now = net::read_monotonic_time();
   const checker::ListedProxies listed = list_proxies(state_.context, result->grant.routes);
   state_.control_rates.record_flow(phone_index, now, listed);
   state_.routes.record_flow(phone_index, now - state_.origin, listed, phone.nat.get_timeout());
+  const std::size_t region_index = state_.get_phone_region(phone_index);
+  state_.homes.record_flow(phone_index, region_index, now - state_.origin);
+  // A phone keeps its first token, unless that is of another region.
+  if (!has_had_flow || region_index != state_.scenario.topology.get_cell_region(
+                                           static_cast<std::size_t>(phone.registered_cell)))
+    phone.registered_cell = CellId{state_.routes.get_cells(phone_index).home};
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     record_note("handshake succeeded");
@@ -456,7 +467,11 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
       find_flow(transit.phone_index, decode_datagram_header(transit.datagram)->flow_id);
   const std::optional<checker::RouteEvidence> evidence =
       flow != nullptr ? read_route_evidence(state_.context, flow->secret, transit) : std::nullopt;
-  if (evidence) state_.control_rates.record_downlink(transit.phone_index, now, *evidence);
+  if (evidence) {
+    const std::size_t home = state_.routes.get_cells(transit.phone_index).home;
+    state_.control_rates.set_node_change_count(state_.cell_conditions[home].node_change_count);
+    state_.control_rates.record_downlink(transit.phone_index, now, *evidence);
+  }
   call_client(transit.phone_index, [&](client::Client& client) {
     record_datagram(now_, transit, /*is_lost=*/false);
     const auto drop_reason = client.handle_datagram(now_, transit.datagram, transport);

@@ -44,6 +44,10 @@ class PhoneFleet final : private client::ClientOutput {
 
   // These require a phone that has been ready.
   [[nodiscard]] EndpointId get_endpoint(std::uint32_t phone_index) const;
+  // Returns the cell in the token of its registration.
+  [[nodiscard]] CellId get_registered_cell(std::uint32_t phone_index) const {
+    return phones_[phone_index].registered_cell;
+  }
   [[nodiscard]] Duration get_one_way_delay(std::uint32_t phone_index) const;
   void send_message(std::uint32_t phone_index, checker::MessageIndex message_index, Bytes message);
   // Sends a message that is in no ledger. Returns its number, or nothing if the client refused it.
@@ -102,6 +106,7 @@ class PhoneFleet final : private client::ClientOutput {
     Nat nat{NatType::kNone, {}, {}, 0};
     std::uint32_t endpoint_generation = 0;
     std::uint8_t client_generation = 0;
+    CellId registered_cell{};
     bool is_rehandshaking = false;
     bool is_withdrawn : 1 = false;
     bool has_link_outage : 1 = false;  // Saves the lookup in the route ledger for other phones.

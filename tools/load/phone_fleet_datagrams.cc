@@ -114,7 +114,8 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
     return;
   }
   if (transit.direction == Direction::kUplink) record_datagram(now, transit, /*is_lost=*/false);
-  network_.delay_datagram(now, delay, transit);
+  network_.delay_datagram(
+      now, delay + state_.get_region_delay(transit.phone_index, transit.proxy_index), transit);
 }
 
 void PhoneFleet::trace_transmission(MonotonicTime now, const Transit& transit) {

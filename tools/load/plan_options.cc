@@ -1,5 +1,7 @@
 #include "load/plan_options.h"
 
+#include "cluster/cell_files.h"
+
 namespace sigedge::load {
 
 cluster::PlanOptions make_plan_options(const Scenario& scenario,
@@ -14,6 +16,11 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.stores = make_role_options(Role::kStore, settings.store_worker_count);
   options.gateways = make_role_options(Role::kGateway, settings.gateway_worker_count);
   options.listeners = make_role_options(Role::kListener, settings.listener_worker_count);
+  if (const checker::Topology& topology = scenario.topology; topology.get_cell_count() > 1) {
+    options.cells = cluster::make_cell_ring(topology.region_count, topology.cells_per_region);
+    for (std::size_t index = 0; index < options.cells.size(); ++index)
+      options.cells[index].weight = settings.cell_weights[index];
+  }
   options.control_count = options.zone_count = scenario.topology.zone_count;
   options.core_addresses = {to_string(core_address)};
   options.core_transport = Transport::kTcp;
@@ -32,6 +39,16 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.overrides.insert(options.overrides.end(), settings.overrides.begin(),
                            settings.overrides.end());
   return options;
+}
+
+cluster::Command make_clock_prefix(const Scenario& scenario, const cluster::Node& node) {
+  const std::chrono::seconds offset =
+      scenario.cluster.clock_offsets[static_cast<std::size_t>(node.cell_id)];
+  if (offset == 0s) return {};
+  const auto library_path =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("sigedge-clock-offset.so");
+  return {"env", "LD_PRELOAD=" + library_path.string(),
+          fmt::format("SIGEDGE_CLOCK_OFFSET_S={}", offset.count())};
 }
 
 }  // namespace sigedge::load

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/supervisor.h"
 #include "load/scenario.h"
 
 namespace sigedge::load {
@@ -9,5 +10,8 @@ inline constexpr std::uint16_t kHostBasePort = 7400;
 
 // Describes the scenario's cluster, on free loopback ports.
 cluster::PlanOptions make_plan_options(const Scenario& scenario, const SocketAddress& core_address);
+
+// Returns the words that give a node's process the wall clock of its cell.
+cluster::Command make_clock_prefix(const Scenario& scenario, const cluster::Node& node);
 
 }  // namespace sigedge::load

@@ -25,10 +25,12 @@ Event generate_fault(const checker::Topology& topology, SeededRandom& random) {
   Event event{.action = random.select_element(kRandomActions)};
   // An etcd member cannot rejoin by itself after it has lost its disk.
   if (!event.loses_disk() && random.generate_boolean(kZoneFaultProbability)) {
-    event.target = fmt::format("zone:{}", random.generate_index(topology.zone_count));
+    event.target = fmt::format(
+        "zone:{}", random.generate_index(topology.get_cell_count() * topology.zone_count));
   } else {
     const Role role = event.loses_disk() ? Role::kStore : random.select_element(kRandomRoles);
-    event.target = cluster::make_node_name(role, random.generate_index(topology.node_counts[role]));
+    event.target =
+        cluster::make_node_name(role, random.generate_index(topology.get_total_node_count(role)));
     if (event.action == Action::kIsolate && role == Role::kProxy) {
       event.peers = random.select_element(kRandomProxyPeers);
     }

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "load/scenario_cells.h"
 #include "load/scenario_events.h"
 #include "net/file.h"
 
@@ -17,19 +18,6 @@ constexpr double kMaxRatePerS = 1e9;
 
 void read_thread_count(const ConfigValue& value, std::size_t& count) {
   count = value.read_integer<std::size_t>(1, kMaxThreadCount, count);
-}
-
-std::optional<Duration> read_optional_duration(const ConfigValue& value) {
-  return value.is_present() ? std::optional(value.read_duration(0s, 24h)) : std::nullopt;
-}
-
-std::optional<double> read_optional_number(const ConfigValue& value) {
-  return value.is_present() ? std::optional(value.read_number(0, 1e6)) : std::nullopt;
-}
-
-std::optional<std::uint64_t> read_optional_count(const ConfigValue& value) {
-  if (!value.is_present()) return std::nullopt;
-  return value.read_integer<std::uint64_t>(0, UINT64_MAX);
 }
 
 void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
@@ -94,6 +82,8 @@ void read_traffic_settings(const ConfigValue& table, Scenario& scenario) {
   traffic.zipf_exponent = table["zipf_exponent"].read_number(0, 10, traffic.zipf_exponent);
   traffic.max_per_phone_per_s =
       table["max_per_phone_per_s"].read_number(0.001, kMaxRatePerS, traffic.max_per_phone_per_s);
+  traffic.remote_probability =
+      table["remote_percent"].read_number(0, 100, 100 * traffic.remote_probability) / 100;
   traffic.core_limits_requests =
       table["core_limits_requests"].read_boolean(traffic.core_limits_requests);
   const double max_rate =
@@ -215,13 +205,16 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
     scenario.records_all_messages = run["record_messages"].read_boolean(false);
     scenario.listener_phones = read_listener_phone_settings(root);
     read_cluster_settings(root["cluster"], scenario);
+    read_cell_settings(root, scenario);
     read_phone_settings(root["phones"], scenario);
     read_traffic_settings(root["traffic"], scenario);
-    scenario.calls = read_call_settings(root);
+    scenario.calls = read_call_settings(root, scenario.topology.region_count);
     if (scenario.calls) scenario.traffic.rates_per_s = {};
     read_generator_settings(root["generator"], scenario.generator);
     read_events(root, scenario);
     scenario.expectations = read_expectations(root["expect"], scenario.duration);
+    scenario.expectations.cells =
+        read_cell_expectations(root["expect"]["cells"], scenario.topology);
     const auto max_undelivered =
         read_optional_count(root["expect"]["default_keepalive"]["max_undelivered"]);
     if (!uses_default_keepalive) return;
@@ -236,7 +229,8 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
 checker::RunDescription describe_scenario(const Scenario& scenario) {
   checker::RunDescription description{.name = scenario.name,
                                       .expectations = scenario.expectations,
-                                      .max_generator_lag = scenario.max_generator_lag};
+                                      .max_generator_lag = scenario.max_generator_lag,
+                                      .cell_shares = compute_cell_shares(scenario)};
   for (const Event& event : scenario.events) {
     description.events.push_back(
         {describe_event(event),
@@ -247,7 +241,8 @@ checker::RunDescription describe_scenario(const Scenario& scenario) {
     description.may_repeat_writes |=
         event.action == Action::kPause || event.action == Action::kIsolate ||
         event.action == Action::kLimitPacketRate ||
-        absl::c_any_of(event.nodes, [](const NodeId& node) { return node.role == Role::kStore; });
+        (event.action != Action::kSetWeight &&
+         absl::c_any_of(event.nodes, [](const NodeId& node) { return node.role == Role::kStore; }));
   }
   return description;
 }

@@ -27,6 +27,7 @@ enum class Action : std::uint8_t {
   kLimitCpu,
   kOverload,
   kDropPageCache,
+  kSetWeight,
   kDrain,
   kAdd,
   kBurst,
@@ -70,6 +71,8 @@ struct Event {
   std::vector<NodeId> peer_nodes;  // The nodes that `from` names, in addition to `peers`.
   std::vector<std::size_t> peer_core_indexes;
   LinkDirection link_direction = LinkDirection::kBoth;
+  std::size_t cell_index = 0;  // These two are those of kSetWeight.
+  std::uint16_t weight = 0;
   std::size_t count = 0;
   Direction direction = Direction::kUplink;
   UnreachableState unreachable_state = UnreachableState::kOffline;
@@ -94,7 +97,7 @@ struct Event {
 enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };
 
 struct ClusterSettings {
-  // At time 0. Scenario::topology also counts the nodes that are added later.
+  // Of each cell at time 0. Scenario::topology also counts the nodes that are added later.
   checker::EnumArray<std::size_t, Role::kListener> initial_node_counts;
   std::size_t proxy_worker_count = 1;
   std::size_t store_worker_count = 1;
@@ -104,6 +107,9 @@ struct ClusterSettings {
   std::optional<Duration> flow_lifetime;
   bool has_segmentation_offload = false;
   std::vector<std::string> overrides;
+  // These two are by cell index.
+  std::vector<std::uint16_t> cell_weights = {Cell().weight};  // At time 0.
+  std::vector<std::chrono::seconds> clock_offsets = {0s};
 };
 
 struct PhoneSettings {
@@ -125,11 +131,13 @@ struct TrafficSettings {
   checker::PerDirection<double> rates_per_s{{400, 400}};
   double zipf_exponent = 0.99;
   double max_per_phone_per_s = 500;
+  double remote_probability = 0.05;  // That another region's core sends a phone's message.
   bool core_limits_requests = true;  // As an overloaded gateway asks it to.
   std::vector<std::size_t> sizes = {500, 1100, 3000};
   std::vector<double> size_weights = {60, 30, 10};
 };
 
+inline constexpr std::uint16_t kMaxCellWeight = 10'000;
 inline constexpr std::size_t kMaxPhoneSocketCount = 16;
 
 // Per shard. A thread count of 0 selects a default.

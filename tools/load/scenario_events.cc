@@ -26,6 +26,7 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"limit_cpu", Action::kLimitCpu},
     {"overload", Action::kOverload},
     {"drop_page_cache", Action::kDropPageCache},
+    {"set_weight", Action::kSetWeight},
     {"drain", Action::kDrain},
     {"add", Action::kAdd},
     {"burst", Action::kBurst},
@@ -55,7 +56,8 @@ const std::vector<std::pair<std::string_view, checker::PeerMask>> kPeerNames = {
     {"phones", checker::kPhonePeers},
     {"stores", checker::kStorePeers},
     {"core", checker::kCorePeers},
-    {"control", checker::kControlPeers}};
+    {"control", checker::kControlPeers},
+    {"regions", checker::kRegionPeers}};
 
 const std::vector<std::pair<std::string_view, LinkDirection>> kLinkDirectionNames = {
     {"both", LinkDirection::kBoth},
@@ -69,9 +71,10 @@ void read_target(const ConfigValue& value, const Scenario& scenario, Event& even
     event.core_indexes = scenario.calls->resolve_target(event.target, scenario.topology.zone_count);
   }
   if (event.nodes.empty() && event.core_indexes.empty()) {
-    value.reject(event.action == Action::kAdd
-                     ? "a drained node, or ROLE:INDEX with the role's next unused index"
-                     : "ROLE:INDEX, ROLE:all or zone:INDEX within the cluster");
+    value.reject(
+        event.action == Action::kAdd
+            ? "a drained node, or with one cell ROLE:INDEX with the role's next unused index"
+            : "ROLE:INDEX, ROLE:all, zone:INDEX, cell:INDEX or region:INDEX within the cluster");
   }
 }
 
@@ -88,6 +91,7 @@ void read_role_target(const ConfigValue& value, Role role, const checker::Topolo
 }
 
 void add_new_node(std::string_view target, checker::Topology& topology) {
+  if (topology.get_cell_count() > 1) return;
   for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway, Role::kListener}) {
     std::size_t& node_count = topology.node_counts[role];
     if (target == cluster::make_node_name(role, node_count)) ++node_count;
@@ -107,6 +111,22 @@ void read_peers(const ConfigValue& value, const Scenario& scenario, Event& event
     read_target(element, scenario, peer);
     absl::c_copy(peer.nodes, std::back_inserter(event.peer_nodes));
     absl::c_copy(peer.core_indexes, std::back_inserter(event.peer_core_indexes));
+  }
+}
+
+// Every node reads the cell map, so the event concerns them all.
+void read_weight_event(const ConfigValue& table, const checker::Topology& topology, Event& event) {
+  event.target = table["target"].read_string();
+  const std::vector<NodeId> cell_nodes = resolve_target(event.target, topology);
+  if (topology.get_cell_count() == 1 || !event.target.starts_with("cell:") || cell_nodes.empty()) {
+    table["target"].reject("cell:INDEX in a cluster with several cells");
+    return;
+  }
+  event.cell_index = topology.get_cell_index(cell_nodes.front());
+  event.weight = table["weight"].read_integer<std::uint16_t>(0, kMaxCellWeight);
+  for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway, Role::kListener}) {
+    for (std::size_t index = 0; index < topology.get_total_node_count(role); ++index)
+      event.nodes.push_back({role, index});
   }
 }
 
@@ -144,6 +164,10 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
   switch (event.action) {
     case Action::kIsolate:
       read_peers(table["from"], scenario, event);
+      if (event.peers != checker::kAllPeers && (event.peers & checker::kRegionPeers) != 0 &&
+          !table["target"].read_string().starts_with("region:")) {
+        table["target"].reject("region:INDEX, because `from` has regions");
+      }
       event.link_direction =
           table["direction"].read_enum<LinkDirection>(kLinkDirectionNames, event.link_direction);
       [[fallthrough]];
@@ -172,6 +196,9 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       event.is_overload = event.action == Action::kOverload || table["overload"].read_boolean(true);
       read_duration();
       read_target(table["target"], scenario, event);
+      break;
+    case Action::kSetWeight:
+      read_weight_event(table, topology, event);
       break;
     case Action::kDropPageCache:
       read_role_target(table["target"], Role::kStore, topology, event);
@@ -249,6 +276,19 @@ void read_random_faults(const ConfigValue& table, Scenario& scenario) {
 
 }  // namespace
 
+std::optional<Duration> read_optional_duration(const ConfigValue& value) {
+  return value.is_present() ? std::optional(value.read_duration(0s, 24h)) : std::nullopt;
+}
+
+std::optional<double> read_optional_number(const ConfigValue& value) {
+  return value.is_present() ? std::optional(value.read_number(0, 1e6)) : std::nullopt;
+}
+
+std::optional<std::uint64_t> read_optional_count(const ConfigValue& value) {
+  if (!value.is_present()) return std::nullopt;
+  return value.read_integer<std::uint64_t>(0, UINT64_MAX);
+}
+
 DurationRange read_range(const ConfigValue& value, DurationRange limits,
                          DurationRange default_range) {
   if (!value.is_present()) return default_range;
@@ -272,7 +312,10 @@ void read_events(const ConfigValue& root, Scenario& scenario) {
       if (event.action == Action::kAdd) drained_stores.erase(node);
       if (event.action == Action::kDrain && node.role == Role::kStore) drained_stores.insert(node);
     }
-    if (scenario.topology.node_counts[Role::kStore] < drained_stores.size() + kMinStoreCount) {
+    std::map<std::size_t, std::size_t> drained_counts;  // By cell index.
+    for (const NodeId& store : drained_stores) {
+      const std::size_t count = ++drained_counts[scenario.topology.get_cell_index(store)];
+      if (scenario.topology.node_counts[Role::kStore] >= count + kMinStoreCount) continue;
       table["target"].reject(fmt::format("a drain that leaves at least {} stores", kMinStoreCount));
     }
   }
@@ -284,11 +327,18 @@ std::vector<NodeId> resolve_target(std::string_view target, const checker::Topol
   std::vector<NodeId> nodes;
   for (const Role role : kNodeRoles) {
     const bool is_whole_role = target == fmt::format("{}:all", to_string(role));
-    for (std::size_t index = 0; index < topology.node_counts[role]; ++index) {
+    for (std::size_t index = 0; index < topology.get_total_node_count(role); ++index) {
+      const NodeId node{role, index};
+      // Zones are numbered on across cells, like nodes.
+      const std::size_t cell_index = topology.get_cell_index(node);
+      const std::size_t zone_index =
+          cell_index * topology.zone_count + topology.get_zone_index(node);
       if (is_whole_role || target == cluster::make_node_name(role, index) ||
+          target == fmt::format("cell:{}", cell_index) ||
+          target == fmt::format("region:{}", topology.get_cell_region(cell_index)) ||
           ((role != Role::kGateway || topology.has_gateways_in_zones) &&
-           target == fmt::format("zone:{}", index % topology.zone_count))) {
-        nodes.push_back({role, index});
+           target == fmt::format("zone:{}", zone_index))) {
+        nodes.push_back(node);
       }
     }
   }
@@ -300,9 +350,12 @@ std::map<NodeId, checker::PeerMask> list_lost_peers(const Event& event,
   std::map<NodeId, checker::PeerMask> lost_peers;
   const auto add_cut = [&](const NodeId& node, const std::vector<NodeId>& other_side) {
     const auto has_all = [&](Role role) {
-      return absl::c_all_of(
-          resolve_target(fmt::format("{}:all", to_string(role)), topology),
-          [&](const NodeId& peer) { return absl::c_linear_search(other_side, peer); });
+      return absl::c_all_of(resolve_target(fmt::format("{}:all", to_string(role)), topology),
+                            [&](const NodeId& peer) {
+                              return topology.get_cell_index(peer) !=
+                                         topology.get_cell_index(node) ||
+                                     absl::c_linear_search(other_side, peer);
+                            });
     };
     checker::PeerMask& peers = lost_peers[node];
     if (node.role == Role::kProxy && has_all(Role::kStore)) peers |= checker::kStorePeers;
@@ -331,6 +384,7 @@ std::string describe_event(const Event& event) {
   }
   if (event.action == Action::kSurge) text += fmt::format(" {:g}x", event.factor);
   if (event.action == Action::kLimitCpu) text += fmt::format(" {:g}%", 100 * event.core_fraction);
+  if (event.action == Action::kSetWeight) text += fmt::format(" {}", event.weight);
   if (event.count > 0) text += fmt::format(" {}", event.count);
   for (const auto& [name, state] : kUnreachableStateNames) {
     if (event.action == Action::kSendToUnreachable && state == event.unreachable_state) {

@@ -88,12 +88,17 @@ void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
 
 void TrafficSource::send_checked_message(RunTime scheduled_at, Direction direction,
                                          std::uint32_t phone_index) {
-  const checker::MessageIndex index =
-      state_.messages.record_send({.scheduled_at = scheduled_at,
-                                   .network_delay = fleet_.get_one_way_delay(phone_index),
-                                   .phone_index = phone_index,
-                                   .size = generate_size(),
-                                   .direction = direction});
+  const std::size_t phone_region = state_.get_phone_region(phone_index);
+  const std::uint8_t core_region =
+      direction == Direction::kUplink ? phone_region : select_core_region(phone_region);
+  const Duration core_delay = state_.scenario.topology.get_region_delay(core_region, phone_region);
+  const checker::MessageIndex index = state_.messages.record_send(
+      {.scheduled_at = scheduled_at,
+       .network_delay = fleet_.get_one_way_delay(phone_index) + core_delay,
+       .phone_index = phone_index,
+       .size = generate_size(),
+       .direction = direction,
+       .core_region = core_region});
   if (direction == Direction::kUplink) {
     fleet_.send_message(phone_index, index, make_message(index, 0));
   } else {
@@ -108,7 +113,8 @@ void TrafficSource::send_flood_uplink(std::uint32_t phone_index) {
 
 void TrafficSource::send_flood_downlink(const EndpointId& endpoint) {
   core_.send_untracked_message([&](std::size_t gateway_index) {
-    return make_downlink_message(allocate_flood_tag(), endpoint, gateway_index, generate_size());
+    return make_downlink_message(allocate_flood_tag(), endpoint, CellId{}, gateway_index,
+                                 generate_size());
   });
 }
 
@@ -131,7 +137,8 @@ Bytes TrafficSource::make_message(checker::MessageIndex index, std::size_t gatew
   if (sent.direction == Direction::kUplink) {
     return make_uplink_message(tag, sent.phone_index, sent.size);
   }
-  return make_downlink_message(tag, fleet_.get_endpoint(sent.phone_index), gateway_index,
+  return make_downlink_message(tag, fleet_.get_endpoint(sent.phone_index),
+                               fleet_.get_registered_cell(sent.phone_index), gateway_index,
                                sent.size);
 }
 
@@ -141,12 +148,22 @@ Bytes TrafficSource::make_uplink_message(const MessageTag& tag, std::uint32_t ph
 }
 
 Bytes TrafficSource::make_downlink_message(const MessageTag& tag, const EndpointId& endpoint,
-                                           std::size_t gateway_index, std::size_t size) const {
+                                           CellId home, std::size_t gateway_index,
+                                           std::size_t size) const {
   // This is the Path that a registrar would have stored for the phone.
   const std::string route_uri = fmt::format(
-      "sip:{}@{};transport=tcp;lr;ob", sip::make_endpoint_token(*state_.context.key_ring, endpoint),
+      "sip:{}@{};transport=tcp;lr;ob",
+      sip::make_endpoint_token(*state_.context.key_ring, endpoint, {.home = home, .origin = home}),
       gateway_addresses_[gateway_index]);
   return make_test_message({tag, "sip:core@load.test", core_address_, route_uri}, size);
+}
+
+std::uint8_t TrafficSource::select_core_region(std::size_t phone_region) {
+  const std::size_t region_count = state_.scenario.topology.region_count;
+  if (region_count == 1 ||
+      !state_.random.generate_boolean(state_.scenario.traffic.remote_probability))
+    return phone_region;
+  return (phone_region + 1 + state_.random.generate_index(region_count - 1)) % region_count;
 }
 
 MessageTag TrafficSource::allocate_flood_tag() {

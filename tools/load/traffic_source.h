@@ -39,7 +39,9 @@ class TrafficSource {
   [[nodiscard]] Bytes make_uplink_message(const MessageTag& tag, std::uint32_t phone_index,
                                           std::size_t size) const;
   [[nodiscard]] Bytes make_downlink_message(const MessageTag& tag, const EndpointId& endpoint,
-                                            std::size_t gateway_index, std::size_t size) const;
+                                            CellId home, std::size_t gateway_index,
+                                            std::size_t size) const;
+  std::uint8_t select_core_region(std::size_t phone_region);
   MessageTag allocate_flood_tag();
   std::uint32_t generate_size();
 

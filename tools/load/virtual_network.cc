@@ -18,7 +18,15 @@ namespace {
 // Nodes and core are in the range for benchmarks (RFC 2544), and phones in that of carrier NATs.
 constexpr std::string_view kRouterIp = "198.18.0.1";
 constexpr std::string_view kPhoneNetwork = "100.64.0.0/10";
-constexpr ByteArray<4> kFirstNodeIp = {198, 19, 0, 1};
+constexpr std::string_view kNodeNetwork = "198.19.0.0/16";
+constexpr int kRegionPrefixLength = 19;
+constexpr std::uint32_t kRegionAddressCount = 1 << (32 - kRegionPrefixLength);
+static_assert(kMaxRegionCount * kRegionAddressCount == 1 << 16);
+
+IpAddress make_region_ip(std::size_t region_index, std::size_t offset) {
+  return AddressPool{IpAddress::from_ipv4({198, 19, 0, 0}), 1 << 16}.get_address(
+      region_index * kRegionAddressCount + offset);
+}
 
 // `command` is built from constants and numbers only.
 Result<> run_with_input(const std::string& command, std::string_view input) {
@@ -89,26 +97,31 @@ Result<VirtualNetwork> VirtualNetwork::enter(const Scenario& scenario) {
                                                        to_string(get_core_ip()), kPhoneNetwork));
   }
   VirtualNetwork network;
+  const checker::Topology& topology = network.topology_ = scenario.topology;
+  std::vector<std::size_t> node_counts(topology.region_count);
   for (const Role role : kNodeRoles) {
-    for (std::size_t index = 0; result && index < scenario.topology.node_counts[role]; ++index) {
-      const IpAddress ip = AddressPool{IpAddress::from_ipv4(kFirstNodeIp), 1 << 16}.get_address(
-          network.namespaces_.size());
-      result = network.add_namespace(ip, network.namespaces_[{role, index}]);
+    for (std::size_t index = 0; result && index < topology.get_total_node_count(role); ++index) {
+      const std::size_t region_index = topology.get_region_index({role, index});
+      result = network.add_namespace(make_region_ip(region_index, ++node_counts[region_index]),
+                                     network.namespaces_[{role, index}]);
     }
   }
   const std::size_t core_node_count = scenario.calls ? scenario.calls->core_node_count : 0;
   for (std::size_t index = 0; result && index < core_node_count; ++index) {
-    result = network.add_namespace(get_core_node_address(index).ip,
+    result = network.add_namespace(get_core_node_address(*scenario.calls, index).ip,
                                    network.core_namespaces_.emplace_back());
   }
+  if (result && topology.region_count > 1) result = network.add_region_delay();
   if (!result) return result.error();
   return network;
 }
 
 IpAddress VirtualNetwork::get_core_ip() { return IpAddress::from_ipv4({198, 18, 0, 2}); }
 
-SocketAddress VirtualNetwork::get_core_node_address(std::size_t core_index) {
-  return {IpAddress::from_ipv4({198, 18, 1, static_cast<std::uint8_t>(core_index + 1)}), 5060};
+SocketAddress VirtualNetwork::get_core_node_address(const CallSettings& calls,
+                                                    std::size_t core_index) {
+  return {make_region_ip(calls.get_core_region(core_index), kRegionAddressCount - 255 + core_index),
+          5060};
 }
 
 AddressPool VirtualNetwork::get_phone_addresses() {
@@ -139,13 +152,15 @@ std::vector<std::string> VirtualNetwork::get_core_command_prefix(std::size_t cor
 Result<> VirtualNetwork::add_filter(std::size_t filter_id, const Event& event) const {
   return run_with_input(
       "nft -f -",
-      fmt::format("table ip filter{0} {{\n"
-                  "chain rules {{\nip saddr {1} return\nip daddr {1} return\n{2}}}\n"
-                  "chain received {{ type filter hook input priority 0; jump rules; }}\n"
-                  "chain sent {{ type filter hook postrouting priority 0; jump rules; }}\n}}\n",
-                  filter_id, kRouterIp,
-                  event.action == Action::kIsolate ? make_isolation_rules(event)
-                                                   : make_rate_limit_rules(event)));
+      fmt::format(
+          "table ip filter{0} {{\n"
+          "chain rules {{\nip saddr {1} return\nip daddr {1} return\noifname {3} return\n{2}}}\n"
+          "chain received {{ type filter hook input priority 0; jump rules; }}\n"
+          "chain sent {{ type filter hook postrouting priority 0; jump rules; }}\n}}\n",
+          filter_id, kRouterIp,
+          event.action == Action::kIsolate ? make_isolation_rules(event)
+                                           : make_rate_limit_rules(event),
+          RegionDelay::kInterfaceName));
 }
 
 Result<> VirtualNetwork::remove_filter(std::size_t filter_id) {
@@ -202,6 +217,8 @@ Result<> VirtualNetwork::set_queues(const Event& event, bool is_active) {
 
 std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
   std::string rules;
+  // The target is then a whole region.
+  const bool loses_regions = (event.peers & checker::kRegionPeers) != 0;
   // A core node has no `role`.
   const auto add_rules = [&](const IpAddress& ip, std::optional<Role> role) {
     std::vector<std::string> peer_ips;
@@ -210,13 +227,13 @@ std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
     if (loses_core) peer_ips.push_back(to_string(get_core_ip()));
     for (std::size_t index = 0; index < core_namespaces_.size(); ++index) {
       if (!absl::c_linear_search(event.core_indexes, index) &&
-          (loses_core || absl::c_linear_search(event.peer_core_indexes, index))) {
+          (loses_core || loses_regions || absl::c_linear_search(event.peer_core_indexes, index))) {
         peer_ips.push_back(to_string(core_namespaces_[index].ip));
       }
     }
     for (const auto& [peer, peer_namespace] : namespaces_) {
       if (!absl::c_linear_search(event.nodes, peer) &&
-          (absl::c_linear_search(event.peer_nodes, peer) ||
+          (absl::c_linear_search(event.peer_nodes, peer) || loses_regions ||
            is_selected_peer(role, peer.role, event.peers))) {
         peer_ips.push_back(to_string(peer_namespace.ip));
       }
@@ -249,6 +266,29 @@ std::string VirtualNetwork::make_rate_limit_rules(const Event& event) const {
     }
   }
   return rules;
+}
+
+// A packet between regions passes the router twice, and only its second pass is filtered.
+Result<> VirtualNetwork::add_region_delay() {
+  auto region_delay = RegionDelay::start(topology_.region_rtt / 2);
+  if (!region_delay) return region_delay.error();
+  region_delay_ = *std::move(region_delay);
+  for (const std::string_view interface : {std::string_view("all"), RegionDelay::kInterfaceName}) {
+    Result<> written =
+        write_kernel_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", interface), "0");
+    if (!written) return written;
+  }
+  std::string commands = fmt::format(
+      "link set {0} up txqueuelen 32000\n"
+      "route add default dev {0} table 100\n"
+      "rule add priority 1 iif {0} lookup main\n"
+      "rule add priority 3 from {1} to {1} lookup 100\n",
+      RegionDelay::kInterfaceName, kNodeNetwork);
+  for (std::size_t index = 0; index < topology_.region_count; ++index) {
+    commands += fmt::format("rule add priority 2 from {0}/{1} to {0}/{1} lookup main\n",
+                            to_string(make_region_ip(index, 0)), kRegionPrefixLength);
+  }
+  return run_with_input("ip -batch -", commands);
 }
 
 Result<> VirtualNetwork::add_namespace(const IpAddress& ip, NodeNamespace& node_namespace) {

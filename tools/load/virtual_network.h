@@ -1,13 +1,15 @@
 #pragma once
 
 #include "load/generator_context.h"
+#include "load/region_delay.h"
 #include "net/file_descriptor.h"
 
 namespace sigedge::load {
 
 // A private network in which every node has its own namespace and IP address, so that a packet's
 // addresses identify both of its ends. This process moves to the namespace that routes between
-// them, where nftables drops packets. It needs no privileges, and changes nothing outside itself.
+// them, where nftables drops packets, and those between regions are delayed. It needs no
+// privileges, and changes nothing outside itself.
 class VirtualNetwork {
  public:
   static constexpr std::string_view kNodeInterfaceName = "sigedge0";
@@ -17,7 +19,7 @@ class VirtualNetwork {
 
   // Of the simulated core, or of the voicemail server, which run in this process.
   static IpAddress get_core_ip();
-  static SocketAddress get_core_node_address(std::size_t core_index);
+  static SocketAddress get_core_node_address(const CallSettings& calls, std::size_t core_index);
   static AddressPool get_phone_addresses();
   // One host for each node.
   [[nodiscard]] std::vector<cluster::Host> get_hosts() const;
@@ -44,9 +46,12 @@ class VirtualNetwork {
 
   [[nodiscard]] std::string make_isolation_rules(const Event& event) const;
   [[nodiscard]] std::string make_rate_limit_rules(const Event& event) const;
+  Result<> add_region_delay();
   // Creates `node_namespace`, and its link to the router.
   Result<> add_namespace(const IpAddress& ip, NodeNamespace& node_namespace);
 
+  checker::Topology topology_;
+  std::unique_ptr<RegionDelay> region_delay_;
   std::map<NodeId, NodeNamespace> namespaces_;
   std::vector<NodeNamespace> core_namespaces_;
   std::size_t link_count_ = 0;

@@ -44,9 +44,9 @@ TEST(FaultTimelineTest, LossOfOneZoneExemptsNothing) {
   const FaultTimeline timeline(
       make_topology(), {make_fault(Role::kProxy, 0, {50s}), make_fault(Role::kProxy, 3, {50s}),
                         make_fault(Role::kStore, 0, {50s}), make_fault(Role::kGateway, 0, {50s})});
-  EXPECT_FALSE(timeline.find_cluster_exemption(50s));
+  EXPECT_FALSE(timeline.get_cell(0).find_cluster_exemption(50s));
   EXPECT_FALSE(timeline.is_gateway_stalled(0, 50s));
-  EXPECT_FALSE(timeline.lacks_store_quorum({60s, 61s}));
+  EXPECT_FALSE(timeline.get_cell(0).lacks_store_quorum({60s, 61s}));
 }
 
 TEST(FaultTimelineTest, PartialCutAndOverloadRecoveryExcuseNoDownlinkDuplicate) {
@@ -63,25 +63,25 @@ TEST(FaultTimelineTest, OnlyOverloadOfProxyCanChangeRoutes) {
   const FaultTimeline timeline(
       make_topology(), {{{Role::kProxy, 0}, FaultKind::kOverload, {5s, 10s}, /*lost_peers=*/0},
                         {{Role::kGateway, 0}, FaultKind::kOverload, {5s, 10s}, /*lost_peers=*/0}});
-  EXPECT_EQ(timeline.count_node_changes(4s), 0);
-  EXPECT_EQ(timeline.count_node_changes(10s), 2);
+  EXPECT_EQ(timeline.get_cell(0).count_node_changes(4s), 0);
+  EXPECT_EQ(timeline.get_cell(0).count_node_changes(10s), 2);
 }
 
 TEST(FaultTimelineTest, OutageNeedsAllGatewaysDownAtOnce) {
   const FaultTimeline timeline(make_topology(), {make_fault(Role::kGateway, 0, {10s, 11s}),
                                                  make_fault(Role::kGateway, 1, {12s}),
                                                  make_fault(Role::kGateway, 0, {60s})});
-  EXPECT_FALSE(timeline.find_cluster_exemption(11s));
-  EXPECT_EQ(timeline.find_cluster_exemption(61s), Exemption::kNoGateway);
+  EXPECT_FALSE(timeline.get_cell(0).find_cluster_exemption(11s));
+  EXPECT_EQ(timeline.get_cell(0).find_cluster_exemption(61s), Exemption::kNoGateway);
   EXPECT_EQ(timeline.find_ongoing_outage(), 60s);
 }
 
 TEST(FaultTimelineTest, DiskLossCostsCopyOnlyIfPeerIsFaulty) {
   const Fault wipe = make_fault(Role::kStore, 0, {10s, 12s}, FaultKind::kDiskLoss);
-  EXPECT_EQ(FaultTimeline(make_topology(), {wipe}).get_required_copies(0s), 2);
+  EXPECT_EQ(FaultTimeline(make_topology(), {wipe}).get_cell(0).get_required_copies(0s), 2);
   const FaultTimeline overlapping(make_topology(), {wipe, make_fault(Role::kStore, 1, {11s})});
-  EXPECT_EQ(overlapping.get_required_copies(0s), 1);
-  EXPECT_EQ(overlapping.get_required_copies(20s), 2);
+  EXPECT_EQ(overlapping.get_cell(0).get_required_copies(0s), 1);
+  EXPECT_EQ(overlapping.get_cell(0).get_required_copies(20s), 2);
 }
 
 class MessageLedgerTest : public testing::Test {

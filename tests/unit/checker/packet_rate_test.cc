@@ -55,8 +55,9 @@ TEST(PacketRateCoverageTest, IncludesFailuresAndReturnsButNoDrain) {
   const FaultTimeline timeline(make_topology(),
                                {make_fault(Role::kProxy, 0, {10s, 20s}),
                                 make_fault(Role::kProxy, 1, {30s}, FaultKind::kAbsence)});
-  for (const RunTime time : {10s, 20s, 29s, 66s}) EXPECT_TRUE(timeline.covers_packet_rate(time));
-  EXPECT_FALSE(timeline.covers_packet_rate(65s));
+  for (const RunTime time : {10s, 20s, 29s, 66s})
+    EXPECT_TRUE(timeline.get_cell(0).covers_packet_rate(time));
+  EXPECT_FALSE(timeline.get_cell(0).covers_packet_rate(65s));
 }
 
 TEST_F(PacketRateTest, ExpectationWithoutBaselineMakesRunInvalid) {

@@ -218,8 +218,8 @@ TEST_F(RouteLedgerTest, LinkOutageAddsTwiceItsLengthToRepair) {
 TEST_F(RouteLedgerTest, OverloadPostponesRepairUntilItsLatestLateDelivery) {
   fail_proxies({0, 1, 4}, {10s});
   add_fault({{Role::kProxy, 3}, FaultKind::kOverload, {10s, 20s}, /*lost_peers=*/0});
-  ledger.record_late_delivery(23s);
-  ledger.record_late_delivery(36s);  // Too late to be due to the overload.
+  ledger.record_late_delivery(0, 23s);
+  ledger.record_late_delivery(0, 36s);  // Too late to be due to the overload.
   advance_to(58s);
   open_route(0, 3);
   EXPECT_THAT(finish_run(58001ms), name_only_phone(kLateSecondRoute, 1));

@@ -116,6 +116,15 @@ TEST(CallTest, FailedCoreNodeExcusesOnlyTheTransactionInProgress) {
   EXPECT_FALSE(is_excused(lost_cancel, {6s, 0b01}));
 }
 
+TEST(CallTest, FaultInAnotherCellExcusesOnlyCallsOnItsCoreNodes) {
+  checker::CallHistory lost_invite = run_call(deliver_copies("INVITE", 0));
+  checker::CallHistory lost_bye = run_call(deliver_copies("BYE", 0));
+  lost_invite.cells = lost_bye.cells = 0b011;
+  EXPECT_TRUE(is_excused(lost_invite, {.time = 9s, .failed_core_nodes = 0b10, .cells = 0b010}));
+  EXPECT_FALSE(is_excused(lost_invite, {.time = 9s, .failed_core_nodes = 0b10, .cells = 0b100}));
+  EXPECT_TRUE(is_excused(lost_bye, {.time = 32s, .failed_core_nodes = 0b01, .cells = 0b100}));
+}
+
 TEST(CallTest, BriefPauseExcusesOnlyItsOwnDelay) {
   checker::CallHistory history = run_call(deliver_copies("BYE", 1));
   history.rang_at += 1400ms;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/cell_files.h"
 #include "load/delay_line.h"
 #include "load/nat.h"
 #include "load/scenario_events.h"
@@ -60,6 +61,35 @@ TEST(ScenarioTest, LaterEventCanTargetAddedNode) {
   EXPECT_EQ(scenario->cluster.initial_node_counts[Role::kProxy], 4);
 }
 
+TEST(ScenarioTest, TargetsSelectNodesOfTheirRegionCellOrZone) {
+  const auto scenario = parse_with_suffix("cluster.regions = 3\ncluster.cells_per_region = 2");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  const auto list_proxies = [&](std::string_view target) {
+    std::vector<std::size_t> indexes;
+    for (const NodeId& node : resolve_target(target, scenario->topology)) {
+      if (node.role == Role::kProxy) indexes.push_back(node.index);
+    }
+    return indexes;
+  };
+  EXPECT_THAT(list_proxies("region:1"), ElementsAre(4, 5, 6, 7, 16, 17, 18, 19));
+  EXPECT_THAT(list_proxies("cell:5"), ElementsAre(20, 21, 22, 23));
+  EXPECT_THAT(list_proxies("zone:3"), ElementsAre(4, 7));
+  EXPECT_THAT(list_proxies("region:3"), ElementsAre());
+  for (const cluster::CellOptions& cell : cluster::make_cell_ring(3, 2)) {
+    EXPECT_EQ(scenario->topology.find_partner(static_cast<std::size_t>(cell.id)),
+              static_cast<std::size_t>(cell.partner.value()));
+  }
+}
+
+TEST(ScenarioTest, CellSharesFollowTheFinalWeights) {
+  const auto scenario = parse_with_suffix(R"(cluster.regions = 2
+      cluster.cells_per_region = 2
+      cluster.weights = [100, 100, 0, 300]
+      event = [{at_s = 1, action = "set_weight", target = "cell:2", weight = 100}])");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  EXPECT_THAT(describe_scenario(*scenario).cell_shares, ElementsAre(0.25, 0.125, 0.25, 0.375));
+}
+
 TEST(ScenarioTest, ErrorNamesInvalidKey) {
   const std::pair<std::string, std::string> cases[] = {
       {"phones.cuont = 1", "cuont"},
@@ -67,6 +97,13 @@ TEST(ScenarioTest, ErrorNamesInvalidKey) {
       {"phones.rtt_ms = [60, 40]", "rtt_ms"},
       {"traffic.uplink_per_s = 5001", "uplink_per_s"},
       {"traffic.sizes = [[500, 0]]", "sizes"},
+      {"cluster.regions = 2\ncluster.weights = [1]", "weights"},
+      {"expect.cells.min_guests = 1", "one cell"},
+      {R"(event = [{at_s = 1, action = "set_weight", target = "cell:0", weight = 1}])",
+       "several cells"},
+      {"[[event]]\nat_s = 1\naction = 'isolate'\nduration_s = 1\ntarget = 'zone:0'\nfrom = "
+       "'regions'",
+       "region:INDEX"},
       {R"(event = [{at_s = 101, action = "kill", target = "proxy:0"}])", "at_s"},
       {R"(event = [{at_s = 1, action = "explode", target = "proxy:0"}])", "explode"},
       {R"(event = [{at_s = 1, action = "kill", target = "proxy:4"}])", "proxy:4"},
