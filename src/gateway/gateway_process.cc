@@ -41,13 +41,16 @@ class GatewayProcess {
   }
 
   Result<> start_services() {
-    auto listener = net::TcpListener::listen(node_.get_loop(), config_.sip_listen_address,
-                                             service::guard_descriptor_reserve(std::bind_front(
-                                                 &GatewayProcess::assign_connection, this)));
+    auto listener = net::TcpListener::listen(
+        node_.get_loop(), config_.sip_listen_address,
+        service::guard_descriptor_reserve(std::bind_front(&GatewayProcess::assign_connection, this,
+                                                          &WorkerRuntime::accept_connection,
+                                                          std::ref(connection_count_))));
     if (!listener) return listener.error();
     sip_listener_ = *std::move(listener);
     if (Result<> result = create_workers(); !result) return result;
     if (Result<> result = configure_hep(config_); !result) return result;
+    if (Result<> result = listen_for_cells(); !result) return result;
 
     resolver_thread_.get_loop().post(
         [this] { resolver_timer_.start_periodic(kCoreResolutionInterval); });
@@ -64,11 +67,9 @@ class GatewayProcess {
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });
-    node_.set_reload_hooks(
-        {.load_files = [this] { return reload_config(); },
-         .on_reloaded =
-             [this] { post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring()); },
-         .blocking_loop = &resolver_thread_.get_loop()});
+    node_.set_reload_hooks({.load_files = [this] { return reload_config(); },
+                            .on_reloaded = [this] { apply_reloaded_files(); },
+                            .blocking_loop = &resolver_thread_.get_loop()});
     service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
                                           {"workers", config_.worker_count}});
     return {};
@@ -120,6 +121,38 @@ class GatewayProcess {
           trunk_acceptor_.emplace(hubs, node_.get_tls_context(), std::move(*sockets));
         });
     return {};
+  }
+
+  // By default, it listens where the cell map says. A reload can add the map.
+  Result<> listen_for_cells() {
+    const std::shared_ptr<const CellMap> map = node_.get_cell_map();
+    const std::vector<CellNode>& gateways = map->get_local_cell().gateways;
+    const auto entry = std::ranges::find(gateways, config_.node.name, &CellNode::name);
+    std::vector<SocketAddress> addresses;
+    if (entry != gateways.end()) addresses = entry->addresses;
+    if (config_.cell_link_listen_address) addresses = {*config_.cell_link_listen_address};
+    std::erase_if(cell_listeners_, [&](const auto& listener) {
+      return std::ranges::count(addresses, listener.first) == 0;
+    });
+    for (const SocketAddress& address : addresses) {
+      if (cell_listeners_.contains(address)) continue;
+      auto listener = net::TcpListener::listen(
+          node_.get_loop(), address,
+          std::bind_front(&GatewayProcess::assign_connection, this,
+                          &WorkerRuntime::accept_cell_link, std::ref(cell_link_count_)));
+      if (!listener)
+        return make_error("cannot listen for other cells: {}", listener.error().message);
+      cell_listeners_[address] = *std::move(listener);
+    }
+    return {};
+  }
+
+  void apply_reloaded_files() {
+    post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring());
+    post_to_workers(&WorkerRuntime::set_cell_map, node_.get_cell_map());
+    if (const Result<> result = listen_for_cells(); !result) {
+      service::log_error("other cells cannot reach this gateway", {{"error", result.error()}});
+    }
   }
 
   Result<> configure_hep(const GatewayConfig& config) {
@@ -192,11 +225,13 @@ class GatewayProcess {
   }
 
   // A core opens few connections, which SO_REUSEPORT's hash would spread unevenly.
-  void assign_connection(net::FileDescriptor socket, const SocketAddress& remote_address) {
-    WorkerRuntime& worker = *context_.workers[connection_count_++ % context_.workers.size()];
-    worker.post_task([&worker, remote_address,
+  void assign_connection(decltype(&WorkerRuntime::accept_connection) accept,
+                         std::size_t& connection_count, net::FileDescriptor socket,
+                         const SocketAddress& remote_address) {
+    WorkerRuntime& worker = *context_.workers[connection_count++ % context_.workers.size()];
+    worker.post_task([&worker, accept, remote_address,
                       socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
-      worker.accept_connection(std::move(*socket), remote_address);
+      (worker.*accept)(std::move(*socket), remote_address);
     });
   }
 
@@ -243,6 +278,8 @@ class GatewayProcess {
   std::optional<trunk::TrunkAcceptor> trunk_acceptor_;
   std::unique_ptr<net::TcpListener> sip_listener_;
   std::size_t connection_count_ = 0;
+  std::map<SocketAddress, std::unique_ptr<net::TcpListener>> cell_listeners_;
+  std::size_t cell_link_count_ = 0;
   control::ControlClient control_;
   std::optional<HepConfig> hep_config_;
   Drain drain_;

@@ -32,6 +32,9 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       output_(output),
       metrics_(metrics),
       relay_(random, *this, options_.id, options_.zone, options_.retransmission_limit),
+      cells_(static_cast<std::uint64_t>(make_gateway_id(options_.id.process_id)) +
+                 options_.id.worker_index,
+             relay_, metrics, output.get_cell_links(), *this),
       rules_(options_.sip, std::move(key_ring), options_.id.worker_index),
       pool_(options_.sip.core_transport, *this),
       probes_(options_.sip, options_.probe_secret, options_.sip_port, options_.id),
@@ -130,13 +133,16 @@ void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
   requests_.set_link_delay(relay_.get_link_delay());
   requests_.finish_batch(now, has_unread_input);
   relay_.publish_overload(now, requests_.get_controller());
+  cells_.finish_batch(now, requests_.get_controller().get_level());
   release_registrations();
   send_ready_requests();
   for (const Confirmation& entry : std::exchange(queued_confirmations_, {})) {
     relay_.confirm_delivery(now, entry.key, entry.core_node);
+    cells_.get_server().complete_uplink(entry.key, CellOutcome::kSuccess, entry.core_node);
   }
   for (const MessageKey& key : std::exchange(queued_cancellations_, {})) {
     relay_.cancel_delivery(key);
+    cells_.get_server().complete_uplink(key, CellOutcome::kRefused, {});
   }
   drain_queue(
       queued_messages_,
@@ -145,7 +151,7 @@ void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
-  if (has_queued_requests()) return now_;
+  if (has_queued_requests() || cells_.needs_batch()) return now_;
   return std::min(next_tick_at_, relay_.get_next_deadline());
 }
 
@@ -225,7 +231,9 @@ void GatewayWorker::handle_tick() {
   pool_.set_fast_probing(has_choice ? std::optional(options_.id) : std::nullopt);
   pool_.handle_tick(now_);
   relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
-                        pool_.has_unreachable_node());
+                        pool_.has_unreachable_node() || cells_.has_failed_link());
+  cells_.handle_tick(
+      {now_, has_trunk() && !is_draining_ && !relay_.is_avoided(), pool_.is_reachable()});
   release_stalled_deliveries();
   resend_unanswered_byes();
   send_deferred_cancels();
@@ -244,6 +252,7 @@ void GatewayWorker::handle_tick() {
       transactions_.has_unanswered_request(now_)) {
     activity_.record_unanswered_request();
   }
+  if (cells_.is_busy()) activity_.record_downlink_message();
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);

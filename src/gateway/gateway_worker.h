@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/bye_failover.h"
+#include "gateway/cell_router.h"
 #include "gateway/connection_selector.h"
 #include "gateway/deferred_cancels.h"
 #include "gateway/drain_policy.h"
@@ -33,9 +34,11 @@ namespace sigedge::gateway {
 class GatewayWorker final : private RelayOutput,
                             private RequestQueueOutput,
                             private CorePoolOutput,
+                            private CellRouterOutput,
                             private sip::GatewayTransactionOutput {
  public:
-  // `random`, `metrics` and `output` must outlive the worker. Calls no method of `output`.
+  // `random`, `metrics` and `output` must outlive the worker. Of `output`, it calls only
+  // get_cell_links().
   GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
                 std::shared_ptr<const KeyRing> key_ring, RandomSource& random,
                 service::MetricsRegistry& metrics, GatewayWorkerOutput& output);
@@ -46,6 +49,12 @@ class GatewayWorker final : private RelayOutput,
   void set_revocations(std::shared_ptr<const Revocations> revocations);
   void set_gateways(std::span<const GatewayMember> gateways);
   void start_drain(MonotonicTime now);
+
+  // These four are as in CellRouter and CellServer.
+  void set_cell_map(MonotonicTime now, std::shared_ptr<const CellMap> map);
+  void handle_link_accept(MonotonicTime now, CellLinkId link_id, CellId cell);
+  void handle_link_message(MonotonicTime now, CellLinkId link_id, ByteView message);
+  void handle_link_close(MonotonicTime now, CellLinkId link_id);
 
   // These four are as in Relay.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
@@ -111,7 +120,13 @@ class GatewayWorker final : private RelayOutput,
     MonotonicTime queued_at;
   };
 
+  // gateway_worker_cells.cc
+  // Returns whether another cell now delivers `message`. If that is gone, it redirects `decision`.
+  bool try_forward_to_cell(const UplinkMessage& message, sip::UplinkDecision& decision);
+  void report_forwarding(ByteView content) override;
+
   // gateway_worker_uplink.cc
+  static Repeatability get_repeatability(const sip::Message& request);
   void deliver_message(const UplinkMessage& message) override {
     requests_.submit_phone_message(now_, message);
   }
@@ -160,10 +175,14 @@ class GatewayWorker final : private RelayOutput,
   void submit_downlink(QueuedMessage message);
   void report_transmission(std::uint64_t message_number, ByteView message) override;
   void report_path(const PathReport& path) override;
+  void resume_pushed_calls(const EndpointId& endpoint) override;
+  void report_presence(std::uint32_t query_number, bool is_present) override {
+    cells_.get_presence_queries().record_report(query_number, is_present);
+  }
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
   // `outcome` is empty if the Relay refused the message.
   void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome,
-                         Bytes content);
+                         Bytes content) override;
   // Does nothing for a response or an ACK.
   void answer_core_request(ByteView forwarded_message, const LocalResponse& response);
 
@@ -186,6 +205,7 @@ class GatewayWorker final : private RelayOutput,
   GatewayWorkerOutput& output_;
   WorkerMetrics metrics_;
   Relay relay_;
+  CellRouter cells_;
   sip::GatewayRules rules_;
   sip::GatewayTransactions transactions_{*this};
   CorePool pool_;

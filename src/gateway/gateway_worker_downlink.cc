@@ -1,7 +1,6 @@
 // The part of GatewayWorker that carries messages from the core to phones.
 #include <utility>
 
-#include "base/check.h"
 #include "gateway/gateway_worker.h"
 #include "protocol/placement.h"
 #include "sip/request_priority.h"
@@ -59,8 +58,11 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
       decision.message = *std::move(cancel);
     auto [message, awaits_path] =
         pushed_calls_.record_message(now_, endpoint, std::move(decision.message));
-    if (awaits_path) relay_.watch_paths(endpoint);
-    transactions_.send_message(now_, endpoint, std::move(message));
+    if (awaits_path) {
+      relay_.watch_paths(endpoint);
+      cells_.get_sender().watch_paths(now_, endpoint, decision.cells);
+    }
+    transactions_.send_message(now_, endpoint, std::move(message), decision.cells);
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
@@ -108,6 +110,7 @@ void GatewayWorker::submit_downlink(QueuedMessage message) {
   if (now_ - message.queued_at > timing::kSendTimeout) {
     return complete_downlink(message.key, SendOutcome::kTimedOut, std::move(message.content));
   }
+  if (cells_.has_other_cells()) return cells_.get_sender().send_message(now_, std::move(message));
   if (const auto number =
           relay_.send_message(now_, message.key.endpoint, std::move(message.content),
                               {.timeout = message.timeout,
@@ -129,16 +132,21 @@ void GatewayWorker::report_path(const PathReport& path) {
   unaddressed_requests_.release_requests(now_, path,
                                          std::bind_front(&GatewayWorker::deliver_message, this));
   if (path.message_id) return;
-  auto [invites, cancels] = pushed_calls_.take_requests(now_, path.endpoint);
+  cells_.report_path(path.endpoint);
+  resume_pushed_calls(path.endpoint);
+}
+
+void GatewayWorker::resume_pushed_calls(const EndpointId& endpoint) {
+  auto [invites, cancels] = pushed_calls_.take_requests(now_, endpoint);
   for (const Bytes& invite : invites) answer_core_request(invite, kFlowReturnedResponse);
   // No transaction has this key, so the outcome reaches nobody.
-  for (Bytes& cancel : cancels) send_on_flow({{path.endpoint}, std::move(cancel)});
+  for (Bytes& cancel : cancels) send_on_flow({{endpoint}, std::move(cancel)});
 }
 
 void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outcome,
                                   Bytes message) {
   const auto key = keys_by_message_number_.extract(message_number);
-  SIGEDGE_CHECK(!key.empty());
+  if (key.empty()) return cells_.complete_send(message_number, outcome, std::move(message));
   complete_downlink(key.mapped(), outcome, std::move(message));
 }
 
@@ -171,7 +179,8 @@ void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
 void GatewayWorker::answer_core_request(ByteView forwarded_message, const LocalResponse& response) {
   auto decision = sip::GatewayRules::answer_undelivered_downlink(
       forwarded_message, response.status, sip::make_reason_header(response.reason));
-  if (decision && decision->return_path) {
+  // The gateway that got a request from the core answers it, whichever cell sends it on.
+  if (decision && decision->return_path && decision->return_path->cell == cells_.get_local_cell()) {
     output_.send_response(*decision->return_path, {.content = std::move(decision->message)});
   }
 }

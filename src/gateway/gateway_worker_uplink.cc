@@ -19,16 +19,6 @@ sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
                                                   : sip::RequestProgress::kNotSent;
 }
 
-SocketAddress get_listening_address(const sip::ReturnPath& path) {
-  return {path.source.address.ip, path.listening_port};
-}
-
-sip::HostPort get_dialog_next_hop(const sip::Message& request,
-                                  const sip::UplinkDecision& decision) {
-  if (const auto route = sip::parse_host_port(decision.next_hop)) return *route;
-  return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
-}
-
 // A copy that arrives before this time is not the result of a timeout.
 MonotonicTime compute_first_timeout(MonotonicTime deadline) {
   return deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
@@ -44,6 +34,15 @@ std::optional<CoreNodeId> find_acknowledged_node(const sip::Message& request) {
 }
 
 }  // namespace
+
+GatewayWorker::Repeatability GatewayWorker::get_repeatability(const sip::Message& request) {
+  if (sip::is_idempotent_method(request.method) || sip::is_emergency_call(request) ||
+      request.method == "CANCEL") {
+    return Repeatability::kAnyNode;
+  }
+  return request.method == "INVITE" || request.method == "ACK" ? Repeatability::kSameNode
+                                                               : Repeatability::kNone;
+}
 
 void GatewayWorker::route_phone_message(const UplinkMessage& message) {
   const EndpointId& endpoint = message.key.peer;
@@ -67,9 +66,11 @@ void GatewayWorker::route_phone_message(const UplinkMessage& message) {
   const sip::Submission submission{
       message.key.deadline - std::max(message.time_to_deadline, timing::kSendTimeout),
       message.key.id};
-  sip::UplinkDecision decision = rules_.route_uplink(
-      endpoint, message.identity, text,
-      {message.phone_address, message.flow_created_at, message.certificate_tag, submission});
+  sip::UplinkDecision decision =
+      rules_.route_uplink(endpoint, message.identity, text,
+                          {message.phone_address, message.flow_created_at, message.certificate_tag,
+                           submission, cells_.record_uplink(message)});
+  if (decision.is_forwarded() && try_forward_to_cell(message, decision)) return;
   if (decision.is_forwarded() && try_detour(message, decision)) return;
   metrics_.messages.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
@@ -121,13 +122,13 @@ std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
   std::optional<SocketAddress> address;
   bool has_transaction = false;
   if (decision.return_path) {
-    address = get_listening_address(*decision.return_path);
+    address = decision.return_path->get_listening_address();
   } else {
     const sip::Message request = sip::parse_message(to_string_view(message.content));
     address = find_transaction_node(endpoint, request);
     has_transaction = address.has_value();
     if (!has_transaction && sip::is_in_dialog(request)) {
-      address = pool_.find_named_node(get_dialog_next_hop(request, decision));
+      address = pool_.find_named_node(decision.get_dialog_next_hop(request));
     }
   }
   const auto node = address ? pool_.find_unreachable_node(*address) : std::nullopt;
@@ -161,7 +162,7 @@ void GatewayWorker::release_stalled_deliveries() {
 
 void GatewayWorker::forward_response(sip::UplinkDecision decision, Delivery delivery) {
   const sip::ReturnPath& path = *decision.return_path;
-  delivery.node = get_listening_address(path);
+  delivery.node = path.get_listening_address();
   delivery.repeatability = Repeatability::kSameNode;
   auto response = start_uplink(delivery, std::move(decision.message));
   if (!response) return;
@@ -206,12 +207,7 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
   if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
 
   delivery.node = next_hop.peer.address;
-  if (sip::is_idempotent_method(request.method) || sip::is_emergency_call(request) ||
-      request.method == "CANCEL") {
-    delivery.repeatability = Repeatability::kAnyNode;
-  } else if (request.method == "INVITE" || request.method == "ACK") {
-    delivery.repeatability = Repeatability::kSameNode;
-  }
+  delivery.repeatability = get_repeatability(request);
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
   const bool needs_cancel_copies = request.method == "CANCEL" && !message.detour &&
@@ -364,7 +360,7 @@ sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,
   } else if (const auto transaction_node = find_transaction_node(endpoint, request)) {
     node = *transaction_node;
   } else if (sip::is_in_dialog(request)) {
-    node = pool_.select_dialog_node(endpoint, get_dialog_next_hop(request, decision));
+    node = pool_.select_dialog_node(endpoint, decision.get_dialog_next_hop(request));
   } else {
     node = pool_.select_node(endpoint);
   }

@@ -29,6 +29,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
                              net::UdpSocket sip_socket)
     : loop_(loop),
       context_(context),
+      cell_channels_(loop, context.node.get_tls_context(), make_cell_callbacks()),
       worker_(net::read_monotonic_time(), make_worker_options(context, index),
               context.node.get_key_ring(), get_system_random(), context.node.get_metrics(), *this),
       trunks_(loop, *context.trunk_hubs, index, make_trunk_callbacks()),
@@ -39,6 +40,11 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
           "sigedge_gateway_core_connections",
           "Open TCP connections to the nodes of core.address.")) {
   set_core_members(context.config.core_resolver.list_members());
+  set_cell_map(context.node.get_cell_map());
+}
+
+void WorkerRuntime::set_cell_map(std::shared_ptr<const CellMap> map) {
+  worker_.set_cell_map(prepare_worker_call(), std::move(map));
 }
 
 void WorkerRuntime::accept_connection(net::FileDescriptor socket,
@@ -170,6 +176,17 @@ void WorkerRuntime::trace_downlink(const EndpointId& endpoint, const sip::Peer& 
   if (!hep_exporter_) return;
   hep_exporter_->export_downlink(endpoint, worker_.find_identity(endpoint), source,
                                  to_byte_view(text));
+}
+
+CellChannelCallbacks WorkerRuntime::make_cell_callbacks() {
+  const auto bind_method = [this](auto method) {
+    return [this, method](auto... arguments) {
+      (worker_.*method)(prepare_worker_call(), arguments...);
+    };
+  };
+  return {bind_method(&GatewayWorker::handle_link_accept),
+          bind_method(&GatewayWorker::handle_link_message),
+          bind_method(&GatewayWorker::handle_link_close)};
 }
 
 trunk::TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/phone_diagnostics.h"
+#include "gateway/cell_channels.h"
 #include "gateway/config.h"
 #include "gateway/gateway_worker.h"
 #include "gateway/hep_exporter.h"
@@ -49,6 +50,10 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   [[nodiscard]] const WorkerStatus& get_status() const { return status_; }
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
+  void accept_cell_link(net::FileDescriptor socket, const SocketAddress& remote_address) {
+    cell_channels_.accept_connection(std::move(socket), remote_address);
+  }
+  void set_cell_map(std::shared_ptr<const CellMap> map);
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring);
   void set_revocations(std::shared_ptr<const Revocations> revocations);
   void set_gateways(const std::shared_ptr<const std::vector<GatewayMember>>& gateways);
@@ -73,6 +78,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void share_response(std::size_t worker_index, const sip::TransactionKey& key,
                       std::uint16_t status_code) override;
   void share_probe_response(const ProbeResponse& response) override;
+  CellLinkOutput& get_cell_links() override { return cell_channels_; }
 
   void report_node_state(const SocketAddress& node, CoreNodeState state) override;
   void report_queue_overflow() override;
@@ -82,6 +88,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void trace_downlink(const EndpointId& endpoint, const sip::Peer& source,
                       std::string_view text) override;
 
+  CellChannelCallbacks make_cell_callbacks();
   trunk::TrunkCallbacks make_trunk_callbacks();
   sip_transport::TransportCallbacks make_transport_callbacks();
   sip_transport::OutgoingMessage make_outgoing_message(CoreMessage message);
@@ -97,6 +104,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
 
   net::EventLoop& loop_;
   WorkerContext& context_;
+  CellChannels cell_channels_;
   GatewayWorker worker_;
   trunk::WorkerTrunks trunks_;
   sip_transport::TransportLayer transport_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/cell_link_output.h"
 #include "gateway/core_pool.h"
 #include "gateway/core_probes.h"
 #include "gateway/retransmission_budget.h"
@@ -63,6 +64,12 @@ class GatewayWorkerOutput : public TrunkOutput {
   // Calls handle_shared_response() of another worker. Only for a core on UDP.
   virtual void share_response(std::size_t /*worker_index*/, const sip::TransactionKey& /*key*/,
                               std::uint16_t /*status_code*/) {}
+
+  // The result must outlive the worker. The default is for a deployment of one cell.
+  virtual CellLinkOutput& get_cell_links() {
+    static CellLinkOutput unused_links;
+    return unused_links;
+  }
 
   // The rest is for logs, metrics and traces.
   virtual void report_node_state(const SocketAddress& /*node*/, CoreNodeState /*state*/) {}

@@ -132,11 +132,10 @@ Bytes answer_request_for_revoked_path(const Message& request, Status status,
 }  // namespace
 
 GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing> key_ring,
-                           std::uint8_t worker_index, CellId cell)
+                           std::uint8_t worker_index)
     : options_(std::move(options)),
       key_ring_(std::move(key_ring)),
       worker_index_(worker_index),
-      cell_(cell),
       own_location_(options_.advertised_address +
                     std::string(get_transport_parameter(options_.get_named_transport()))) {}
 

@@ -59,6 +59,11 @@ struct UplinkDecision : Decision {
   std::optional<ReturnPath> return_path;
   std::string next_hop;  // HOST:PORT of a forwarded request's first Route; empty if it has none.
   std::optional<CellId> core_cell;  // Whose pool has the node of a response or of a route set.
+
+  [[nodiscard]] HostPort get_dialog_next_hop(const Message& request) const {
+    if (const auto route = parse_host_port(next_hop)) return *route;
+    return parse_uri(request.request_uri).value_or(Uri{}).host_port;
+  }
 };
 
 struct DownlinkDecision : Decision {
@@ -74,12 +79,13 @@ struct DownlinkDecision : Decision {
 class GatewayRules {
  public:
   GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing> key_ring,
-               std::uint8_t worker_index = 0, CellId cell = {});
+               std::uint8_t worker_index = 0);
 
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring) { key_ring_ = std::move(key_ring); }
   void set_revocations(std::shared_ptr<const Revocations> revocations) {
     revocations_ = std::move(revocations);
   }
+  void set_cell(CellId cell) { cell_ = cell; }
   // Selects the response to the core's OPTIONS probes.
   void set_probe_status(Status status) { probe_status_ = status; }
   // Until this call, the core gets no REGISTER with kOwnerUpdateOption.
@@ -142,7 +148,7 @@ class GatewayRules {
   RecentInvites<std::pair<EndpointId, CellId>> invite_recipients_;
   RecentInvites<Digest> invite_secrets_;  // Of the phones' anonymous INVITEs.
   std::uint8_t worker_index_;
-  CellId cell_;
+  CellId cell_{};
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
   Status probe_status_ = {200, "OK"};
   bool core_supports_owner_updates_ = false;

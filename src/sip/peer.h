@@ -30,6 +30,10 @@ struct ReturnPath {
   std::uint8_t worker_index = 0;
   CellId cell{};  // Of that gateway.
 
+  [[nodiscard]] SocketAddress get_listening_address() const {
+    return {source.address.ip, listening_port};
+  }
+
   friend bool operator==(const ReturnPath&, const ReturnPath&) = default;
 };
 

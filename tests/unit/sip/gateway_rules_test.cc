@@ -294,7 +294,8 @@ TEST_F(GatewayRulesTest, RejectsEndpointTokenWithAnotherCell) {
 }
 
 TEST_F(GatewayRulesTest, NamesTheCellOfTheCoreNodeForResponsesAndRequestsOfACallee) {
-  GatewayRules ingress({.advertised_address = "edge.test"}, key_ring_, 0, CellId{63});
+  GatewayRules ingress({.advertised_address = "edge.test"}, key_ring_);
+  ingress.set_cell(CellId{63});
   const DownlinkDecision invite =
       ingress.route_downlink(core_, {FrameType::kMessage, make_request(make_downlink_parts())});
   const UplinkDecision response = send_uplink(answer_request(invite));
