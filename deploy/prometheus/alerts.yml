@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "The partner cell lacks the newest records of {{ $labels.instance }}. Check the link to the partner, and its stores."
 
+      - alert: SigedgeCellUnreachable
+        expr: sigedge_gateway_unreachable_cells > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no gateway of another cell, which its log names. Check that cell, and the link to it."
+
       - alert: SigedgeStateNotWritable
         expr: sigedge_state_writable == 0
         for: 1m

@@ -153,6 +153,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: sigedge_gateway_unreachable_cells{instance="a"}
+        values: 1x30
+      - series: sigedge_gateway_unreachable_cells{instance="b"}
+        values: 0x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SigedgeCellUnreachable", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - series: sigedge_state_writable{instance="a"}
         values: 0x30
       - series: sigedge_state_writable{instance="b"}

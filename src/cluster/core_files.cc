@@ -68,6 +68,12 @@ std::string format_gateway_lines(const Plan& plan, const Node& gateway) {
   return fmt::format("1 {0} 8 0 host={1}\n2 {0} 0 0 host={1}\n", uri, gateway.dns_name);
 }
 
+// A gateway accepts plain SIP only from its own cell's pool.
+bool is_gateway_of_core_node(const Plan& plan, const Node& node, const std::string& core_address) {
+  return node.role == Role::kGateway &&
+         std::ranges::count(plan.get_core_addresses(node.cell_id), core_address) != 0;
+}
+
 std::vector<std::string> list_peer_addresses(const Plan& plan, const std::string& own_address) {
   std::vector<std::string> addresses = plan.options.core_addresses;
   std::erase(addresses, own_address);
@@ -82,7 +88,7 @@ std::string make_dispatcher_list(const Plan& plan, const std::string& own_addres
   }
   text += "\n# Sets 1 and 2: the gateways.\n";
   for (const Node& node : plan.nodes) {
-    if (node.role == Role::kGateway) text += format_gateway_lines(plan, node);
+    if (is_gateway_of_core_node(plan, node, own_address)) text += format_gateway_lines(plan, node);
   }
   return text;
 }
@@ -283,7 +289,11 @@ bool has_current_core_files(const Plan& plan) {
 Result<> append_core_gateway(const Plan& plan, const Node& gateway) {
   for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
     const std::filesystem::path path = get_core_directory(plan, index) / kDispatcherListName;
-    if (std::error_code error; !std::filesystem::exists(path, error)) continue;
+    if (std::error_code error;
+        !std::filesystem::exists(path, error) ||
+        !is_gateway_of_core_node(plan, gateway, plan.options.core_addresses[index])) {
+      continue;
+    }
     Result<std::string> text = net::read_text_file(path);
     if (!text) return text.error();
     if (!text->ends_with('\n')) *text += '\n';
