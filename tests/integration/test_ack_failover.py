@@ -1,6 +1,6 @@
 """The ACK of an answered call reaches the callee although the call's core node has failed."""
 
-from test_kamailio_routing import pause_processes
+from harness.processes import pause_processes
 
 
 def test_ack_reaches_the_carrier_if_the_dialogs_node_is_paused(network, start_phone):

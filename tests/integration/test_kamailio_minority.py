@@ -4,7 +4,8 @@ import pytest
 
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import get_status_code
-from test_kamailio_routing import pause_processes, wait_for_live_destinations
+from harness.processes import pause_processes
+from test_kamailio_routing import wait_for_live_destinations
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 from harness.kamailio_network import answer_call, get_status_code
 from harness.library_phone import LibraryPhone
 from harness.sip_socket import Peer
-from test_kamailio_routing import pause_processes
+from harness.processes import pause_processes
 
 
 @pytest.fixture(autouse=True)

@@ -9,8 +9,8 @@ from harness.kamailio import DOMAIN, CoreNode
 from harness.kamailio_network import (
     KamailioNetwork, answer_call, cancel_call, end_call, get_status_code
 )
+from harness.processes import pause_processes
 from harness.waiting import wait_until
-from test_kamailio_routing import pause_processes
 
 
 @pytest.fixture(autouse=True)

@@ -8,11 +8,11 @@ import pytest
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import get_status_code
 from harness.kamailio_pool import CorePool
+from harness.processes import pause_processes
 from harness.releases import RELEASED_TREE, require_release
 from harness.waiting import wait_until
 from test_kamailio_recovery import deactivate_server
 from test_kamailio_registrar import User
-from test_kamailio_routing import pause_processes
 
 RELEASED_INDEX = 1
 

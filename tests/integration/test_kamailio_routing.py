@@ -1,30 +1,15 @@
 """Where deploy/kamailio sends a call that its first choice cannot take."""
 
 import contextlib
-import os
 import re
-import signal
-from pathlib import Path
 
 import pytest
 
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import UserAgent, answer_call, end_call, get_status_code
+from harness.processes import pause_processes
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
-
-
-@contextlib.contextmanager
-def pause_processes(*processes):
-    process_ids = [process.pid for process in processes]
-    for parent_id in list(process_ids):
-        children_path = Path(f"/proc/{parent_id}/task/{parent_id}/children")
-        process_ids += map(int, children_path.read_text().split())
-    with contextlib.ExitStack() as cleanup:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-            cleanup.callback(os.kill, process_id, signal.SIGCONT)
-        yield
 
 
 def wait_for_live_destinations(core, expected_count):

@@ -2,7 +2,7 @@
 
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import get_status_code
-from test_kamailio_routing import pause_processes
+from harness.processes import pause_processes
 
 
 def test_message_for_an_unregistered_user_gets_404(network):

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from harness.kamailio_network import answer_call, start_call
-from test_kamailio_routing import pause_processes, wait_for_live_destinations
+from harness.processes import pause_processes
+from test_kamailio_routing import wait_for_live_destinations
 
 pytestmark = pytest.mark.slow
 

@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import json
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 from harness.cluster import Cluster
 from harness.kamailio import DOMAIN, CoreNode
@@ -83,15 +86,25 @@ class UserAgent(SipSocket):
 
 
 class KamailioNetwork(contextlib.ExitStack):
-    """Two gateways with two workers each, core nodes, and a server for each of SERVER_SETS."""
+    """Two gateways with two workers each, core nodes, and a server for each of SERVER_SETS.
+
+    With `regions=core_count` among `flags`, each cell has two gateways, and its region's core node.
+    """
 
     def __init__(
-        self, start_cluster: Callable[..., Cluster], ports: PortAllocator, core_count: int = 2
+        self,
+        start_cluster: Callable[..., Cluster],
+        ports: PortAllocator,
+        core_count: int = 2,
+        **flags: Any,
     ) -> None:
         super().__init__()
         self.addresses = [ports.allocate_address() for _ in range(core_count)]
         pool = ",".join(map(str, self.addresses))
-        self.cluster = start_cluster(gateways=2, core=pool, gateway_workers=2)
+        if "regions" in flags:
+            cell_pools = self.addresses * flags.get("cells_per_region", 1)
+            flags["cell_core"] = [f"{index}={node}" for index, node in enumerate(cell_pools)]
+        self.cluster = start_cluster(gateways=2, core=pool, gateway_workers=2, **flags)
         self.voicemail, self.carrier, self.push_relay = (
             self.enter_context(UserAgent(ports.allocate_address(), Peer(self.addresses[0]), name))
             for name in SERVER_SETS
@@ -116,7 +129,8 @@ class KamailioNetwork(contextlib.ExitStack):
             nonlocal active_since
             duration_s = time.monotonic() - active_since
             counts = {core.run_rpc("dispatcher.list").count("FLAGS: AP") for core in self.cores}
-            if counts == {len(self.cluster.gateways) + len(self.addresses) - 1}:
+            region_count = len({gateway.region for gateway in self.cluster.gateways})
+            if counts == {len(self.cluster.gateways) // region_count + len(self.addresses) - 1}:
                 return duration_s > PROBE_TIMEOUT_S
             active_since = time.monotonic()
             return False
@@ -128,14 +142,25 @@ class KamailioNetwork(contextlib.ExitStack):
         core.wait_until_ready()
         return core
 
+    def _start_agent(self, identity: str, region: int | None) -> Node:
+        """With `region`, the agent is configured with only that region's proxies."""
+        path = self.cluster.write_agent_config(*self.cluster.issue_phone_credential(identity))
+        if region is not None:
+            proxies = [node for node in self.cluster.proxies if node.region == f"region-{region}"]
+            line = f"proxies = {json.dumps([str(proxy.address) for proxy in proxies])}"
+            path.write_text(re.sub(r"(?ms)^proxies = \[.*?\]$", line, path.read_text()))
+        return self.cluster.start_agent(config_path=path)
+
     @contextlib.contextmanager
     def open_phone_factory(self, ports: PortAllocator) -> Iterator[Callable[..., UserAgent]]:
         """The phones use TCP, so they see every duplicate that the agent passes."""
         with contextlib.ExitStack() as resources:
 
-            def start_registered_phone(contact_parameters: str = "", user: str = "") -> UserAgent:
+            def start_registered_phone(
+                contact_parameters: str = "", user: str = "", region: int | None = None
+            ) -> UserAgent:
                 user = user or f"user{next(user_numbers)}"
-                agent = self.cluster.start_agent(f"sip:{user}@{DOMAIN}")
+                agent = self._start_agent(f"sip:{user}@{DOMAIN}", region)
                 resources.callback(agent.close)
                 phone = UserAgent(ports.allocate_address(), Peer(agent.address, "tcp"), user)
                 phone.contact = phone.contact.replace(">", contact_parameters + ">")

@@ -1,9 +1,12 @@
 """Child processes, and the product's executables."""
 
+import contextlib
 import os
+import signal
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Protocol
 
 from harness.waiting import wait_until
 
@@ -77,3 +80,25 @@ class ChildProcess(subprocess.Popen[bytes]):
         except subprocess.TimeoutExpired:
             self.kill()
             self.wait()
+
+
+class Process(Protocol):
+    pid: int
+
+
+def list_process_ids(*processes: Process) -> list[int]:
+    """Return the IDs of `processes` and of their children."""
+    process_ids = [process.pid for process in processes]
+    for parent_id in list(process_ids):
+        children_path = Path(f"/proc/{parent_id}/task/{parent_id}/children")
+        process_ids += map(int, children_path.read_text().split())
+    return process_ids
+
+
+@contextlib.contextmanager
+def pause_processes(*processes: Process) -> Iterator[None]:
+    with contextlib.ExitStack() as cleanup:
+        for process_id in list_process_ids(*processes):
+            os.kill(process_id, signal.SIGSTOP)
+            cleanup.callback(os.kill, process_id, signal.SIGCONT)
+        yield
