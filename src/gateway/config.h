@@ -60,7 +60,7 @@ struct GatewayConfig {
   std::size_t worker_count = 1;
   Duration drain_timeout = kDefaultDrainTimeout;
   // How long a busy worker lets messages accumulate, so that they share a wake-up.
-  Duration batch_interval = 1ms;
+  Duration batch_interval = 800us;
 
   // Of worker 0. The other workers use the following ports.
   SocketAddress trunk_listen_address;

@@ -99,7 +99,9 @@ void LoopGroup::run_members(const std::vector<Member*>& members, std::uint64_t a
     if (!expects_work) set_polled(true);
     const MonotonicTime start_time = read_monotonic_time();
     MonotonicTime now = start_time;
-    const bool has_backlog = run_batch(members, descriptors, polled_at, now);
+    // Timers go last, so that input has passed through all loops before periodic work delays it.
+    bool has_backlog = run_batch(members, descriptors, MonotonicTime::min(), now);
+    has_backlog |= run_batch(members, {}, polled_at, now);
 
     const bool is_late = has_backlog || now - start_time > kMaxBatchTime;
     backlog_start_time = is_late ? std::min(backlog_start_time, now) : kNoDeadline;
@@ -128,14 +130,15 @@ void LoopGroup::run_members(const std::vector<Member*>& members, std::uint64_t a
 }
 
 bool LoopGroup::run_batch(const std::vector<Member*>& members, std::span<const pollfd> descriptors,
-                          MonotonicTime polled_at, MonotonicTime& now) {
+                          MonotonicTime timer_time, MonotonicTime& now) {
   bool has_backlog = false;
   for (int round = 0; round <= kMaxHandOverCount; ++round) {
     for (std::size_t index = members.size(); index-- > 0;) {
       Member& member = *members[index];
-      const bool is_readable = round == 0 && descriptors[index].revents != 0;
-      if (!is_readable && !member.loop->has_due_work(polled_at)) continue;
-      member.loop->run_polled(polled_at, is_readable);
+      const bool is_readable =
+          round == 0 && !descriptors.empty() && descriptors[index].revents != 0;
+      if (!is_readable && !member.loop->has_due_work(timer_time)) continue;
+      member.loop->run_polled(timer_time, is_readable);
       const MonotonicTime start_time = std::exchange(now, read_monotonic_time());
       member.busy_time_us.fetch_add((now - start_time) / 1us, std::memory_order_relaxed);
       has_backlog |= member.loop->has_backlog();

@@ -21,7 +21,7 @@ struct ProxyConfig {
   std::string phone_crl_path;  // May be empty.
   std::shared_ptr<const net::CrlFile> phone_crl;  // As of the start.
   // How long a busy worker lets datagrams accumulate, so that they share a wake-up.
-  Duration batch_interval = 1ms;
+  Duration batch_interval = 800us;
   int socket_buffer_size = 64 << 20;
   // Saves kernel time for messages of many fragments, and for phones that share one address, as
   // simulated ones do. Off because most SIP messages are one datagram, and an interface without

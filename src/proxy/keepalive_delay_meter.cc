@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "protocol/flow_id.h"
 
 namespace sigedge::proxy {
@@ -19,9 +20,8 @@ constexpr std::int32_t kMaxDelayMs = 20'000;
 
 void KeepaliveDelayMeter::add_keepalive(MonotonicTime now, const FlowId& flow_id,
                                         std::uint32_t timestamp, bool is_quiet) {
-  const std::uint64_t random_bits = get_random_bits(flow_id);
-  Entry& entry = entries_[(2 * random_bits + (is_quiet ? 1 : 0)) % kEntryCount];
-  const auto tag = static_cast<std::uint32_t>(random_bits >> 32);
+  Entry& entry = entries_[get_first_entry_index(flow_id) + (is_quiet ? 1 : 0)];
+  const auto tag = static_cast<std::uint32_t>(get_random_bits(flow_id) >> 32);
   const auto offset_ms = static_cast<std::uint32_t>(now.time_since_epoch() / 1ms) - timestamp;
   const Duration elapsed = now - entry.sampled_at;
   if (tag < entry.tag || elapsed > kMaxIdleIntervalCount * keepalive_interval_) {
@@ -35,6 +35,14 @@ void KeepaliveDelayMeter::add_keepalive(MonotonicTime now, const FlowId& flow_id
       delays_ms_.push_back(std::max(delay_ms, 0));
     }
   }
+}
+
+void KeepaliveDelayMeter::prefetch_entries(const FlowId& flow_id) const {
+  prefetch_memory(&entries_[get_first_entry_index(flow_id)], 2 * sizeof(Entry));
+}
+
+std::size_t KeepaliveDelayMeter::get_first_entry_index(const FlowId& flow_id) {
+  return 2 * get_random_bits(flow_id) % kEntryCount;
 }
 
 std::optional<Duration> KeepaliveDelayMeter::take_delay() {

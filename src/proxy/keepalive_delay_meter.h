@@ -24,6 +24,8 @@ class KeepaliveDelayMeter {
   // unlike the others it does not wait for the phone's radio, and the two kinds are kept apart.
   void add_keepalive(MonotonicTime now, const FlowId& flow_id, std::uint32_t timestamp,
                      bool is_quiet);
+  // Optional. Starts to load what add_keepalive() will need.
+  void prefetch_entries(const FlowId& flow_id) const;
   // Returns the delay since the previous result, or nothing if too few keepalives have arrived.
   std::optional<Duration> take_delay();
 
@@ -35,6 +37,9 @@ class KeepaliveDelayMeter {
     std::uint32_t min_offset_ms = 0;
     MonotonicTime sampled_at;
   };
+
+  // That for quiet keepalives follows.
+  static std::size_t get_first_entry_index(const FlowId& flow_id);
 
   const Duration keepalive_interval_;
   std::vector<Entry> entries_;

@@ -49,6 +49,7 @@ void Worker::prefetch_for_datagrams(std::span<const ByteView> datagrams) const {
   for (const ByteView datagram : datagrams) {
     if (const auto header = decode_datagram_header(datagram)) flow_ids.push_back(header->flow_id);
   }
+  for (const FlowId& flow_id : flow_ids) keepalive_delays_.prefetch_entries(flow_id);
   flows_.prefetch_flows(flow_ids);
 }
 

@@ -171,9 +171,11 @@ void TrunkHub::write_connections() {
     }
   }
   congestion_timer_.start_at(next_write_at);
-  if (!has_output || write_interval_ == 0s) return;
+  // A timer expires up to one batch late.
+  const Duration delay = write_interval_ - loop_.get_batch_interval();
+  if (!has_output || delay <= 0s) return;
   is_write_scheduled_ = true;
-  write_timer_.start_at(now + write_interval_);
+  write_timer_.start_at(now + delay);
 }
 
 void TrunkHub::write_queue(MonotonicTime now, Connection& connection) {
