@@ -159,6 +159,12 @@ void CellClient::run_callbacks() {
   }
 }
 
+bool CellClient::has_failed_since(CellId cell, MonotonicTime time) const {
+  const auto entry = peers_.find(cell);
+  return entry != peers_.end() && entry->second.state != CellState::kConnected &&
+         entry->second.connecting_since > time;
+}
+
 std::size_t CellClient::count_cells(CellState state) const {
   return std::ranges::count(peers_, state, [](const auto& entry) { return entry.second.state; });
 }

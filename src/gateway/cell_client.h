@@ -50,6 +50,8 @@ class CellClient {
   // The callbacks may call this object.
   void run_callbacks();
 
+  // Returns whether `cell` has had no link since a time after `time`.
+  [[nodiscard]] bool has_failed_since(CellId cell, MonotonicTime time) const;
   [[nodiscard]] bool has_callbacks() const { return !completions_.empty(); }
   [[nodiscard]] bool has_requests() const { return request_bytes_.get_total_usage() != 0; }
   [[nodiscard]] std::size_t count_links() const { return cells_by_link_.size(); }

@@ -141,6 +141,13 @@ void CellSender::add_candidates(Lookup& lookup) const {
   }
 }
 
+bool CellSender::may_become_guest(MonotonicTime now, const sip::FlowMessage& message) const {
+  const Cell* home = map_->find_cell(message.cells->home);
+  return home != nullptr && home->partner && !is_listener_endpoint(message.key.endpoint) &&
+         client_.has_failed_since(
+             home->id, now - relay_.get_keepalive_interval() - timing::kMaxTakeoverDelay);
+}
+
 void CellSender::check_lookup(MonotonicTime now, LookupId id, Lookup& lookup) {
   ++lookup.check_count;
   if (now < lookup.deadline) checks_.emplace(std::min(now + kCheckInterval, lookup.deadline), id);
@@ -191,12 +198,17 @@ void CellSender::advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup) 
     if (now >= lookup.deadline) finish_lookup(id, lookup, SendOutcome::kTimedOut);
     return;
   }
-  const bool waits_for_flow =
-      lookup.may_have_arrived || message.awaits_flow || (is_cut_off && !message.fails_fast);
-  if (has_time && (is_awaited || waits_for_flow)) return;
+  const bool awaits_guest = is_cut_off && may_become_guest(now, message);
+  if (awaits_guest && !std::exchange(lookup.is_reported, true)) {
+    output_.report_forwarding(message.content);
+  }
+  const bool awaits_flow = lookup.may_have_arrived || awaits_guest ||
+                           (is_cut_off ? !message.fails_fast : message.awaits_flow);
+  if (has_time && (is_awaited || awaits_flow)) return;
 
-  std::optional outcome = message.awaits_flow ? SendOutcome::kTimedOut : SendOutcome::kUnreachable;
-  if (is_cut_off) outcome = SendOutcome::kNoTrunk;
+  std::optional outcome = is_cut_off ? SendOutcome::kNoTrunk : SendOutcome::kUnreachable;
+  // A BYE is then submitted again.
+  if (message.awaits_flow && (awaits_guest || !is_cut_off)) outcome = SendOutcome::kTimedOut;
   if (lookup.refusal == CellOutcome::kRefused) outcome = SendOutcome::kRefused;
   if (lookup.refusal == CellOutcome::kQueueFull) outcome.reset();
   finish_lookup(id, lookup, lookup.may_have_arrived ? SendOutcome::kTimedOut : outcome);

@@ -84,6 +84,8 @@ class CellSender {
 
   CellId select_first_cell(MonotonicTime now, const sip::FlowMessage& message);
   void add_candidates(Lookup& lookup) const;
+  // Returns whether the phone's home has failed so recently that it may not have noticed.
+  [[nodiscard]] bool may_become_guest(MonotonicTime now, const sip::FlowMessage& message) const;
   void check_lookup(MonotonicTime now, LookupId id, Lookup& lookup);
   void advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup);
   void send_copy(MonotonicTime now, LookupId id, Lookup& lookup, Attempt& attempt);

@@ -127,6 +127,7 @@ class ProxyTrunks {
 
   [[nodiscard]] bool has_standby() const { return cluster_.active_route_count > 1; }
   [[nodiscard]] std::size_t get_active_route_count() const { return cluster_.active_route_count; }
+  [[nodiscard]] Duration get_keepalive_interval() const { return cluster_.keepalive_interval; }
   [[nodiscard]] std::size_t get_proxy_count() const { return proxies_.size(); }
   // For GatewayStatus::proxy_zone_count.
   [[nodiscard]] std::optional<std::uint16_t> get_reported_zone_count(MonotonicTime now) const {

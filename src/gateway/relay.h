@@ -146,6 +146,7 @@ class Relay final : private SenderLink {
     return locator_.find_identity(endpoint);
   }
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
+  [[nodiscard]] Duration get_keepalive_interval() const { return trunks_.get_keepalive_interval(); }
   [[nodiscard]] Duration get_link_delay() const { return trunks_.get_link_delay(); }
   [[nodiscard]] bool is_minority() const { return trunks_.is_minority(); }
   // Returns whether most proxies send their phones' messages to other gateways, for its delay.

@@ -152,6 +152,29 @@ TEST_F(CellRouterTest, RingsAPhoneThatBecomesAGuestWhileItsCallIsUnderWay) {
   EXPECT_THAT(list_core_input(), ElementsAre("100 sent in 2"));
 }
 
+TEST_F(CellRouterTest, WaitsForAGuestWhileItMayNotHaveNoticedItsHomesLoss) {
+  start_cells();
+  set_cell_paused(0, true);
+  advance_time(4s);
+  send_request("INVITE", 2, 0, 7s);
+  EXPECT_THAT(list_core_input(), ElementsAre("100 sent in 2", "503 no-trunk in 2"));
+  send_dialog_request("BYE", 2, 0);
+  advance_time(5s);
+  send_request("INVITE", 2, 0, 4s);
+  phones_[1] = Phone::kPresent;
+  advance_time(3s);
+  EXPECT_THAT(list_phone_input(), testing::UnorderedElementsAre("BYE in 1", "INVITE in 1"));
+}
+
+TEST_F(CellRouterTest, RefusesAByeAtOnceLongAfterItsHomesLoss) {
+  start_cells();
+  set_cell_paused(0, true);
+  advance_time(40s);
+  send_dialog_request("BYE", 2, 0);
+  EXPECT_THAT(list_core_input(), ElementsAre("503 no-trunk in 2"));
+  EXPECT_LT(get_core_delay(), 2 * kLinkDelay + 20ms);
+}
+
 TEST_F(CellRouterTest, RingsAGuestWhoseHomeStillHasItsFlow) {
   start_cells();
   phones_ = {Phone::kSilent, Phone::kPresent, Phone::kAbsent};
@@ -178,7 +201,7 @@ TEST_F(CellRouterTest, SaysNotSentOnlyForARequestThatNoLinkHasCarried) {
   start_cells();
   phones_[0] = Phone::kPresent;
   set_cell_paused(0, true);
-  send_request("INVITE", 2, 0);
+  send_request("INVITE", 2, 0, 40s);
   EXPECT_LE(get_core_delay(), sip::kInviteSendTimeout + 60ms);
   send_request("INVITE", 2, 0);
   EXPECT_LT(get_core_delay(), 2 * kLinkDelay + 20ms);
