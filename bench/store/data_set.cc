@@ -43,7 +43,7 @@ Result<> write_data_set(const DataSet& data_set) {
 
 }  // namespace
 
-SealedRecord generate_record(std::uint64_t number, ClusterTime created_at) {
+SealedRecord generate_record(std::uint64_t number, ClusterTime created_at, CellId home) {
   ByteArray<192> bytes;
   ByteWriter writer(bytes);
   // SplitMix64. The standard engines take longer to seed than a store takes to read a record.
@@ -54,8 +54,9 @@ SealedRecord generate_record(std::uint64_t number, ClusterTime created_at) {
     writer.write_u64(word ^ word >> 31);
   }
   ByteWriter(bytes).write_u16(static_cast<std::uint16_t>(to_creation_slot(created_at)));
-  // Format 1, and a key of cell 0.
-  ByteWriter(std::span(bytes).last(kContentSize)).write_u16(0x0100);
+  ByteWriter content{MutableByteView(bytes).last(kContentSize)};
+  content.write_u8(1);  // The format, and then the key ID.
+  content.write_u16(static_cast<KeyId>(static_cast<KeyId>(home) * kKeyIdsPerCell));
   return {{copy_prefix<FlowId::kSize>(bytes)},
           created_at + kRecordLifetime,
           copy_bytes(ByteView(bytes).last(kContentSize))};

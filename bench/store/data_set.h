@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
+#include "protocol/cell_map.h"
 #include "protocol/flow_record.h"
 
 namespace sigedge::bench {
 
 // Returns a 190-byte record that `number` and `created_at` determine.
-SealedRecord generate_record(std::uint64_t number, ClusterTime created_at);
+SealedRecord generate_record(std::uint64_t number, ClusterTime created_at, CellId home = {});
 
 // A store's data directory with the records of 4,000 new flows a second, up to `end_time`.
 struct DataSet {

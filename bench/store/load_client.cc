@@ -9,10 +9,13 @@ void LoadResults::merge_from(const LoadResults& other) {
   wrong_count += other.wrong_count;
 }
 
-LoadClient::LoadClient(std::uint64_t client_index, const DataSet& data_set,
+LoadClient::LoadClient(std::uint64_t client_index, CellId home, const DataSet& data_set,
                        const std::shared_ptr<const PartitionMap>& map,
                        const std::shared_ptr<const net::TlsContext>& tls_context)
-    : data_set_(data_set), random_(client_index), next_record_number_((client_index + 1) << 40) {
+    : home_(home),
+      data_set_(data_set),
+      random_(client_index),
+      next_record_number_((client_index + 1) << 40) {
   thread_.run_and_wait([&] {
     client_.emplace(thread_.get_loop(), tls_context).set_map(map);
     timer_.emplace(thread_.get_loop(), [this] { start_due_operations(); }).start_periodic(1ms);
@@ -60,7 +63,7 @@ void LoadClient::start_due_operations() {
 
 void LoadClient::start_write(MonotonicTime due_at) {
   const ClusterTime created_at = client_->get_clock().get_time(net::read_monotonic_time());
-  const SealedRecord record = generate_record(next_record_number_++, created_at);
+  const SealedRecord record = generate_record(next_record_number_++, created_at, home_);
   client_->write_record(record, [this, due_at, record](const Result<>& result) {
     constexpr Duration kPhoneRoundTripTime = 100ms;
     if (!result) {

@@ -30,7 +30,7 @@ struct LoadResults {
 // the data set, because a takeover reads each record once.
 class LoadClient {
  public:
-  LoadClient(std::uint64_t client_index, const DataSet& data_set,
+  LoadClient(std::uint64_t client_index, CellId home, const DataSet& data_set,
              const std::shared_ptr<const PartitionMap>& map,
              const std::shared_ptr<const net::TlsContext>& tls_context);
   ~LoadClient() { thread_.stop(); }
@@ -46,6 +46,7 @@ class LoadClient {
   void start_read(MonotonicTime due_at, SealedRecord record);
   MonotonicTime generate_arrival(MonotonicTime previous, double rate_per_s);
 
+  CellId home_;
   const DataSet& data_set_;
   std::mt19937_64 random_;
   std::uint64_t next_record_number_;

@@ -7,11 +7,14 @@
 #include <fstream>
 #include <thread>
 
+#include "cluster/cell_files.h"
 #include "cluster/initial_map.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "load_client.h"
+#include "region_link.h"
 #include "service/admin_client.h"
+#include "service/cell_map_file.h"
 #include "service/log.h"
 
 namespace sigedge::bench {
@@ -27,6 +30,7 @@ struct BenchmarkOptions {
   int outage_s = 10;
   bool should_wipe = false;
   bool is_cold = false;
+  int partner_rtt_ms = 0;
   std::size_t reads_per_write = 0;
   std::size_t proxy_count = 8;
   std::size_t store_count = 3;
@@ -34,6 +38,8 @@ struct BenchmarkOptions {
 };
 
 constexpr Duration kReadyTimeout = 15min;
+constexpr CellId kPartnerId{1};
+constexpr std::string_view kLagMetric = "sigedge_store_copy_lag_seconds";
 
 // Returns 0 for a store that is down.
 double fetch_metric(const cluster::Node& store, std::string_view name) {
@@ -65,36 +71,44 @@ class StoreBenchmark {
   StoreBenchmark(const BenchmarkOptions& options, const DataSet& data_set, cluster::Plan plan)
       : options_(options),
         data_set_(data_set),
-        supervisor_(std::move(plan), {.ready_timeout = kReadyTimeout}) {}
+        supervisor_(std::move(plan), {.ready_timeout = kReadyTimeout}) {
+    if (options.partner_rtt_ms > 0) link_.emplace(options.partner_rtt_ms * 1ms);
+  }
 
   Result<> start_stores() {
     const cluster::Plan& plan = supervisor_.get_plan();
+    if (Result<> delayed = link_ ? delay_partner() : Result<>(); !delayed) return delayed;
     for (const cluster::Node& node : plan.nodes) {
       if (node.role == cluster::Role::kStore) {
         stores_.push_back(node);
-        data_set_.copy_to(plan.get_data_directory(node).value());
+        if (node.cell_id != kPartnerId) data_set_.copy_to(plan.get_data_directory(node).value());
       } else if (node.role != cluster::Role::kControl) {
         continue;
       }
       if (Result<> started = supervisor_.start_node(node); !started) return started;
     }
-    Result<> result = cluster::poll_until_success(
-        [&] { return cluster::publish_initial_partition_map(plan); }, 1min);
+    Result<> result;
+    for (const cluster::Plan& cell : plan.list_cell_plans()) {
+      if (result)
+        result = cluster::poll_until_success(
+            [&] { return cluster::publish_initial_partition_map(cell); }, 1min);
+    }
     for (const cluster::Node& store : stores_) {
       if (result) result = supervisor_.wait_until_ready(store);
     }
     return result;
   }
 
-  Result<> connect_clients() {
-    Result<cluster::AdminConnection> admin = cluster::open_admin_connection(supervisor_.get_plan());
+  Result<> connect_clients(const cluster::Plan& cell) {
+    Result<cluster::AdminConnection> admin = cluster::open_admin_connection(cell);
     if (!admin) return admin.error();
     const Result<std::optional<PartitionMap>> map = admin->control.read_partition_map();
     if (!map) return map.error();
     const auto shared_map = std::make_shared<const PartitionMap>(map->value());
     return run_phase("connect", [&] {
       for (std::size_t index = 0; index < options_.proxy_count; ++index) {
-        clients_.emplace_back(index, data_set_, shared_map, admin->tls_context);
+        clients_.emplace_back(clients_.size(), cell.get_cell_id(), data_set_, shared_map,
+                              admin->tls_context);
       }
       const auto check_clients = [&]() -> Result<> {
         if (std::ranges::all_of(clients_, &LoadClient::is_connected)) return {};
@@ -107,8 +121,10 @@ class StoreBenchmark {
   Result<> run_load() {
     data_set_.set_page_cache_state(!options_.is_cold);
     set_rates({options_.writes_per_s, options_.reads_per_s, options_.reads_per_write});
-    Result<> result = run_timed_phase("steady", options_.duration_s * 1s);
+    Result<> result = link_ ? run_phase("fill", [&] { return wait_for_copies(); }) : Result<>();
+    if (result) result = run_timed_phase("steady", options_.duration_s * 1s);
     if (result && options_.outage_s > 0) result = run_outage();
+    if (result && options_.outage_s > 0 && link_) result = run_cut();
     set_rates({});
     std::this_thread::sleep_for(store::kOperationTimeout);
     take_results();
@@ -119,6 +135,43 @@ class StoreBenchmark {
   }
 
  private:
+  // Replaces the addresses of the partner's stores in the cell map.
+  Result<> delay_partner() {
+    const cluster::Plan& plan = supervisor_.get_plan();
+    std::vector<Cell> cells = cluster::make_cell_map(plan)->get_cells();
+    for (CellNode& store : cells.back().stores) {
+      const Result<SocketAddress> address = link_->add_target(store.addresses.front());
+      if (!address) return address.error();
+      store.addresses = {*address};
+    }
+    std::ofstream(plan.directory / cluster::kCellMapFileName)
+        << service::format_cell_map(*CellMap::create(cells, {}));
+    return {};
+  }
+
+  double sample_lag() {
+    double lag_s = 0;
+    for (const cluster::Node& store : stores_)
+      lag_s = std::max(lag_s, fetch_metric(store, kLagMetric));
+    lag_.add_value(std::chrono::round<Duration>(1s * lag_s));
+    return lag_s;
+  }
+
+  Result<> wait_for_copies() {
+    for (const MonotonicTime end = net::read_monotonic_time() + kReadyTimeout; sample_lag() > 2;
+         std::this_thread::sleep_for(330ms)) {
+      if (net::read_monotonic_time() > end) return make_error("the copies' lag stays above 2 s");
+    }
+    return {};
+  }
+
+  Result<> run_cut() {
+    link_->set_cut(true);
+    if (Result<> result = run_timed_phase("cut", options_.outage_s * 1s); !result) return result;
+    link_->set_cut(false);
+    return run_phase("refill", [&] { return wait_for_copies(); });
+  }
+
   Result<> run_outage() {
     const cluster::Node& store = stores_.front();
     supervisor_.kill_node(store);
@@ -134,7 +187,10 @@ class StoreBenchmark {
 
   Result<> run_timed_phase(std::string_view name, Duration duration) {
     return run_phase(name, [&] {
-      std::this_thread::sleep_for(duration);
+      for (const MonotonicTime end = net::read_monotonic_time() + duration;
+           net::read_monotonic_time() < end; std::this_thread::sleep_for(330ms)) {
+        if (link_) sample_lag();
+      }
       return Result<>();
     });
   }
@@ -151,6 +207,10 @@ class StoreBenchmark {
     std::vector<std::pair<double, double>> initial_usage(stores_.size());
     std::ranges::transform(stores_, initial_usage.begin(), fetch_usage);
 
+    const double initial_copy_count = sum_metric("sigedge_store_copies_sent_total");
+    const std::uint64_t initial_byte_count = link_ ? link_->get_byte_count() : 0;
+    lag_ = {};
+
     Result<> result = body();
     const double elapsed_s = (net::read_monotonic_time() - started_at) / 1.0s;
     const double segment_count = read_tcp_segment_count() - initial_segment_count;
@@ -161,6 +221,13 @@ class StoreBenchmark {
                                  (read_count - initial_usage[store.index].second) / elapsed_s,
                                  (cpu_s - initial_usage[store.index].first) / elapsed_s,
                                  fetch_metric(store, "process_resident_memory_bytes") / 1e6);
+    }
+    if (link_) {
+      store_lines += fmt::format(
+          "  copies {:.0f}/s, {:.0f} kB/s, lag p50 {:.2f} max {:.2f} s\n",
+          (sum_metric("sigedge_store_copies_sent_total") - initial_copy_count) / elapsed_s,
+          static_cast<double>(link_->get_byte_count() - initial_byte_count) / 1e3 / elapsed_s,
+          lag_.get_quantile(0.5) / 1.0s, lag_.maximum / 1.0s);
     }
     const LoadResults results = take_results();
     const double load_s = (net::read_monotonic_time() - started_at) / 1.0s;
@@ -175,10 +242,12 @@ class StoreBenchmark {
   }
 
   void set_rates(LoadRates total) {
-    const auto count = static_cast<double>(clients_.size());
-    for (LoadClient& client : clients_) {
-      client.set_rates(
-          {total.writes_per_s / count, total.reads_per_s / count, total.reads_per_write});
+    const auto count = static_cast<double>(options_.proxy_count);
+    for (std::size_t index = 0; index < clients_.size(); ++index) {
+      // The partner lacks the data set at first.
+      const double reads_per_s = index < options_.proxy_count ? total.reads_per_s : 0;
+      clients_[index].set_rates(
+          {total.writes_per_s / count, reads_per_s / count, total.reads_per_write});
     }
   }
 
@@ -189,11 +258,19 @@ class StoreBenchmark {
     return results;
   }
 
-  Result<> check_record_counts() const {
-    const std::uint64_t expected_count = data_set_.record_count + totals_.write_latency.get_count();
-    std::uint64_t count = 0;
+  [[nodiscard]] double sum_metric(std::string_view name, std::optional<CellId> cell = {}) const {
+    double sum = 0;
     for (const cluster::Node& store : stores_)
-      count += static_cast<std::uint64_t>(fetch_metric(store, "sigedge_store_records"));
+      sum += cell.value_or(store.cell_id) == store.cell_id ? fetch_metric(store, name) : 0;
+    return sum;
+  }
+
+  Result<> check_record_counts() const {
+    if (link_ &&
+        sum_metric("sigedge_store_guest_records") != sum_metric("sigedge_store_records", CellId{}))
+      return make_error("the partner's count of guest records differs from the home's records");
+    const std::uint64_t expected_count = data_set_.record_count + totals_.write_latency.get_count();
+    const auto count = static_cast<std::uint64_t>(sum_metric("sigedge_store_records"));
     if (count >= kReplicaCount * expected_count) return {};
     return make_error("the stores have {} records, expected at least {}", count,
                       kReplicaCount * expected_count);
@@ -201,6 +278,8 @@ class StoreBenchmark {
 
   const BenchmarkOptions& options_;
   const DataSet& data_set_;
+  std::optional<RegionLink> link_;
+  checker::Histogram lag_;  // Of the current phase.
   cluster::Supervisor supervisor_;
   std::vector<cluster::Node> stores_;
   std::deque<LoadClient> clients_;
@@ -217,13 +296,19 @@ Result<> run_benchmark(const BenchmarkOptions& options) {
   plan_options.stores.count = options.store_count;
   plan_options.stores.worker_count = options.store_worker_count;
   plan_options.core_addresses = {"127.0.0.1:5060"};  // No gateway is started.
+  if (options.partner_rtt_ms > 0) {
+    plan_options.cells = cluster::make_cell_ring(2);
+    plan_options.cells.back().partner.reset();
+  }
   std::filesystem::remove_all(directory / "cluster");
   Result<cluster::Plan> plan = cluster::create_plan(plan_options, directory / "cluster");
   if (!plan) return plan.error();
 
-  StoreBenchmark benchmark(options, *data_set, *std::move(plan));
+  StoreBenchmark benchmark(options, *data_set, *plan);
   Result<> result = benchmark.start_stores();
-  if (result) result = benchmark.connect_clients();
+  for (const cluster::Plan& cell : plan->list_cell_plans()) {
+    if (result) result = benchmark.connect_clients(cell);
+  }
   return result ? benchmark.run_load() : result;
 }
 
@@ -250,6 +335,9 @@ int main(int argc, char** argv) {
   command.add_flag("--wipe", options.should_wipe, "The store returns with an empty disk");
   command.add_flag("--cold", options.is_cold,
                    "Evict the data set from the page cache before the steady phase");
+  command.add_option(
+      "--partner-rtt-ms", options.partner_rtt_ms,
+      "Adds a partner cell at this distance, with as many stores, proxies and writes");
   command.add_option("--proxies", options.proxy_count, "Threads that offer load")
       ->check(CLI::PositiveNumber);
   command.add_option("--stores", options.store_count, "In three zones")->check(CLI::Range(3, 192));

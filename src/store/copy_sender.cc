@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPartnerStatusInterval = 2s;
 constexpr Duration kSeedInterval = 10s;
+constexpr Duration kFailurePenalty = 10s;
 constexpr Duration kStreamInterval = 200ms;
 constexpr std::size_t kStreamBatchSize = kMaxBatchSize / 2;
 constexpr std::ptrdiff_t kStreamWindow = 4;  // In batches, as the next one.
@@ -25,8 +26,7 @@ CopySender::CopySender(MonotonicTime now, std::string own_name, CellId home, Par
       storage_(storage),
       digests_(digests),
       peer_links_(peer_links),
-      links_("", kPartnerStatusInterval, partner_output, *this),
-      stream_target_(std::hash<std::string>()(own_name_) % kMaxStoreCount) {
+      links_("", kPartnerStatusInterval, partner_output, *this) {
   copied_until_.fill(now - kMaxFlowLifetime);
   connect_to_seeds(now);
 }
@@ -85,10 +85,11 @@ void CopySender::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> 
   links_.set_map(now, std::move(stores));
 }
 
-void CopySender::handle_link_reply(MonotonicTime now, NodeIndex /*node*/, Reply& reply) {
+void CopySender::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {
+  const auto* copy = std::get_if<CopyReply>(&reply.body);
+  if (copy != nullptr && !copy->is_stored) failed_at_[links_.get_map()->nodes[node].name] = now;
   if (session_) session_->handle_reply(now, reply);
   advance_session(now);
-  const auto* copy = std::get_if<CopyReply>(&reply.body);
   if (copy == nullptr || copy->id == 0) return;
   if (std::erase_if(batches_, [&](const Batch& batch) { return batch.id == copy->id; }) > 0 &&
       !copy->is_stored) {
@@ -97,9 +98,10 @@ void CopySender::handle_link_reply(MonotonicTime now, NodeIndex /*node*/, Reply&
   advance_stream(now);
 }
 
-void CopySender::handle_link_failure(MonotonicTime /*now*/, NodeIndex node) {
+void CopySender::handle_link_failure(MonotonicTime now, NodeIndex node) {
   const std::string& name = links_.get_map()->nodes[node].name;
-  if (session_ && session_->get_plan().store_name == name) session_->set_failed();
+  failed_at_[name] = now;
+  if (session_) session_->set_failed();
   if (std::ranges::count(batches_, name, &Batch::store_name) > 0) restart_stream();
 }
 
@@ -122,6 +124,23 @@ PartitionSet CopySender::get_writable_partitions(NodeIndex node) const {
   const StoreLink& link = links_.get_link(node);
   return link.state == LinkState::kUp && link.status.is_writable ? link.status.serving
                                                                  : PartitionSet();
+}
+
+// The stores take turns, because each limits its rate. One that has failed is the last resort.
+std::optional<NodeIndex> CopySender::select_receiver(MonotonicTime now) {
+  std::erase_if(failed_at_,
+                [&](const auto& entry) { return now - entry.second >= kFailurePenalty; });
+  std::optional<NodeIndex> receiver;
+  for (std::size_t count = 0; count < links_.get_node_count(); ++count) {
+    const auto node =
+        static_cast<NodeIndex>((receiver_index_ + 1 + count) % links_.get_node_count());
+    if (get_writable_partitions(node).none()) continue;
+    const bool is_avoided = failed_at_.contains(links_.get_map()->nodes[node].name);
+    if (!receiver || !is_avoided) receiver = node;
+    if (!is_avoided) break;
+  }
+  receiver_index_ = receiver.value_or(0);
+  return receiver;
 }
 
 void CopySender::assign_partitions(MonotonicTime now, const PartitionSet& caught_up) {
@@ -154,16 +173,12 @@ void CopySender::advance_stream(MonotonicTime now) {
       now - batches_.front().sent_at >= kCopyTimeout) {
     restart_stream();
   }
-  std::optional<NodeIndex> target;
-  for (std::size_t offset = 0; offset < links_.get_node_count() && !target; ++offset) {
-    const auto node = static_cast<NodeIndex>((stream_target_ + offset) % links_.get_node_count());
-    if (get_writable_partitions(node).any()) target = node;
-  }
   for (std::ptrdiff_t index = 0; index < std::min(std::ssize(batches_), kStreamWindow); ++index) {
     Batch& batch = batches_[index];
     const bool is_due =
         batch.records.size() == kStreamBatchSize || now - batch.queued_at >= kStreamInterval;
-    if (batch.id != 0 || !is_due || !target) continue;
+    const auto target = batch.id == 0 && is_due ? select_receiver(now) : std::nullopt;
+    if (!target) continue;
     batch.id = next_request_id_++;
     batch.store_name = links_.get_map()->nodes[*target].name;
     batch.sent_at = now;
@@ -178,7 +193,6 @@ void CopySender::restart_stream() {
   batches_.clear();
   synced_.reset();
   session_coverage_.reset();
-  ++stream_target_;
 }
 
 void CopySender::advance_session(MonotonicTime now) {
@@ -200,8 +214,11 @@ void CopySender::advance_session(MonotonicTime now) {
     }
   }
   if (!has_failed && !session_->is_finished()) {
-    for (Request::Body& request : session_->take_requests())
-      send_request(now, *node, std::move(request));
+    for (Request::Body& request : session_->take_requests()) {
+      const bool is_copy = std::holds_alternative<CopyRequest>(request);
+      send_request(now, (is_copy ? select_receiver(now) : node).value_or(*node),
+                   std::move(request));
+    }
     return;
   }
   if (is_complete) synced_ |= session_coverage_;

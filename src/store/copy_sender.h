@@ -65,6 +65,8 @@ class CopySender final : private LinkObserver {
   void connect_to_seeds(MonotonicTime now);
   // Returns the partitions for which the partner's store `node` acknowledges writes.
   [[nodiscard]] PartitionSet get_writable_partitions(NodeIndex node) const;
+  // Returns the store that gets the next records, which need not be a replica of theirs.
+  std::optional<NodeIndex> select_receiver(MonotonicTime now);
   void assign_partitions(MonotonicTime now, const PartitionSet& caught_up);
   void advance_stream(MonotonicTime now);
   void restart_stream();
@@ -83,6 +85,8 @@ class CopySender final : private LinkObserver {
   RequestId next_request_id_ = 1;
   std::uint64_t sent_record_count_ = 0;
   MonotonicTime next_seed_attempt_at_;
+  std::size_t receiver_index_ = 0;
+  std::map<std::string, MonotonicTime> failed_at_;  // By the name of a receiver.
 
   PartitionSet eligible_;  // It could be their sender.
   PartitionSet assigned_;  // It is their sender.
@@ -91,7 +95,6 @@ class CopySender final : private LinkObserver {
   std::array<MonotonicTime, kPartitionCount> copied_until_;
 
   std::deque<Batch> batches_;  // Unacknowledged, in order.
-  std::size_t stream_target_;  // The first of the partner's stores to try.
 
   std::optional<CopySession> session_;
   PartitionSet session_coverage_;  // What the session adds to `synced_` if it finishes.

@@ -22,7 +22,12 @@ StoreChannels::StoreChannels(net::EventLoop& loop,
       alpn_(std::move(alpn)) {}
 
 void StoreChannels::open_connection(const StoreNode& store) {
-  const auto on_open = [this, name = store.name](const net::CertificateInfo&) {
+  const auto on_open = [this, name = store.name](const net::CertificateInfo& peer) {
+    if (peer_cell_ && CellId{peer.cell_id} != *peer_cell_) {
+      service::log_warning("store is not of the partner cell",
+                           {{"store", name}, {"cell_id", peer.cell_id}});
+      return channels_.at(name).reconnect();
+    }
     links_->handle_connect(net::read_monotonic_time(), name);
     after_event_();
   };

@@ -20,6 +20,9 @@ class StoreChannels final : public LinkOutput {
   // Call it before the loop runs again. `links` must stay valid while the loop runs.
   void set_links(StoreLinks& links) { links_ = &links; }
 
+  // Later connections fail unless the store is of the cell `id`.
+  void set_peer_cell(CellId id) { peer_cell_ = id; }
+
   void open_connection(const StoreNode& store) override;
   void close_connection(const StoreNode& store) override;
   void send_request(const StoreNode& store, ByteView message) override;
@@ -32,6 +35,7 @@ class StoreChannels final : public LinkOutput {
   std::shared_ptr<const net::TlsContext> tls_context_;
   net::Task after_event_;
   std::string alpn_;
+  std::optional<CellId> peer_cell_;
   StoreLinks* links_ = nullptr;
   std::map<std::string, net::ChannelClient> channels_;  // By store name.
   std::uint64_t drop_count_ = 0;

@@ -105,6 +105,7 @@ void StoreServer::set_cell_map(const CellMap& cell_map) {
   std::optional<PartnerCell> partner;
   if (const Cell* cell = cell_map.find_partner(cell_map.get_local_cell())) {
     partner = {cell->id};
+    partner_channels_.set_peer_cell(cell->id);
     for (const CellNode& store : cell->stores) {
       const bool is_first_usable = store.addresses.front().ip.is_ipv4() == has_ipv4_address_;
       partner->seed_stores.push_back(

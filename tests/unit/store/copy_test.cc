@@ -174,6 +174,14 @@ TEST_F(CopyTest, PeerTakesOverFromStoreThatCannotReachThePartner) {
   EXPECT_LT(max_lag, 7s);
 }
 
+TEST_F(CopyTest, AvoidsPartnerStoreThatCannotReachItsPeers) {
+  start_partner();
+  partner.stores[1].connections.is_blocked = true;
+  run_load(30s);
+  EXPECT_LT(max_lag, 5s);
+  EXPECT_LT(sum_counter(*this, &ReplicaCounters::sent_copy_count), records.size() * 3 / 2);
+}
+
 TEST_F(CopyTest, RefillsPartnerThatLostAllDisks) {
   start_partner();
   run_load(1s);
