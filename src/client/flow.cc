@@ -83,9 +83,12 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
 
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
     CellSelector* const cells = paths_.find_cell_selector();
-    if (cells != nullptr && cells->record_resync(now, resync->proxy_id, header.epoch, echo))
-      return ReceivedFrames{resync->proxy_id};
-    if (!apply_resync(now, received.frames, header.epoch, echo, path)) return DropReason::kReplay;
+    const bool is_probe_answer =
+        cells != nullptr && cells->record_resync(now, resync->proxy_id, header.epoch, echo);
+    if (!apply_resync(now, received.frames, header.epoch, echo, path)) {
+      if (is_probe_answer) return ReceivedFrames{resync->proxy_id};
+      return DropReason::kReplay;
+    }
     resumption_deadline_ = kNoDeadline;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
     return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
@@ -332,9 +335,10 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   if (is_sample) {
     const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
     route.path.rtt.add_sample(rtt);
-    // Another cell has a clock of its own.
+    // Each cell has a clock of its own, and the flow changes to another's with its plan.
     if (has_plan && paths_.is_cell_entry(route)) is_time_confirmed_ = false;
-    sample_clock(now, route, reply->cluster_time, rtt);
+    if (!route.is_in_other_cell && (has_plan || !paths_.is_cell_entry(route)))
+      sample_clock(now, route, reply->cluster_time, rtt);
   }
   has_policy_ |= find_frame<KeepalivePolicyFrame>(frames) != nullptr;
   if (find_frame<RenewFrame>(frames) != nullptr) {
@@ -346,7 +350,10 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     const std::optional<GatewayOfferFrame> offer = route.path.offer;
     const ProxyId proxy_id = route.entry.proxy_id;
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
-    if (const auto* cell = find_frame<OtherCellFrame>(frames)) record_other_cell(*cell);
+    if (const auto* cell = find_frame<OtherCellFrame>(frames)) {
+      if (cell->is_home != is_guest()) routes_.record_cell_change(proxy_id);
+      record_other_cell(*cell);
+    }
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
     if (plan != nullptr) record_resumption_support(proxy_id, *plan);

@@ -38,6 +38,13 @@ void PathModel::inherit_state(const PathModel& previous) {
 bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier,
                                 const FrameList& frames) {
   Path& path = route.path;
+  // Its proxy has got no CLOSE, and would be used until the NAT mapping expires. Closing a route
+  // resets `reply_age`, so that happens once a round at most.
+  if (get_standing(route) == Standing::kSpare && path.reply_age != 0 &&
+      find_frame<FragmentFrame>(frames) != nullptr) {
+    path.state = State::kMoved;
+  }
+  if (!accept_evidence(route)) return false;
   if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) path.offer = *offer;
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
     interval_.set_min_interval(policy->min_interval);
@@ -49,12 +56,6 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
   if (find_frame<MtuProbeFrame>(frames) != nullptr) {
     validated_at_ = now;
     if (carrier_.record_mtu_reply()) revalidate_paths(&route);
-  }
-  // Its proxy has got no CLOSE, and would be used until the NAT mapping expires. Closing a route
-  // resets `reply_age`, so that happens once a round at most.
-  if (get_standing(route) == Standing::kSpare && path.reply_age != 0 &&
-      find_frame<FragmentFrame>(frames) != nullptr) {
-    path.state = State::kMoved;
   }
   const MonotonicTime idle_since = std::exchange(idle_since_, now);
   if (std::ranges::none_of(frames, is_reply) || !record_reply(now, route, carrier)) return false;
@@ -145,6 +146,7 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
 }
 
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
+  if (!accept_evidence(route)) return;
   Path& path = route.path;
   // A proxy that resumes also answers the datagrams from before the plan that dropped it.
   if (get_standing(route) == Standing::kSpare && path.reply_deadline == kNoDeadline &&
@@ -163,6 +165,7 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
 }
 
 void PathModel::record_move(Route& moved) {
+  if (!accept_evidence(moved)) return;
   needs_plan_ = moved.is_planned = true;
   moved.path.due = Priority::kNeeded;
   for (Route& route : routes_) {
@@ -174,6 +177,7 @@ void PathModel::record_move(Route& moved) {
 }
 
 void PathModel::record_prompt(MonotonicTime now, Route* sender, const Epoch& epoch) {
+  if (sender != nullptr && !accept_evidence(*sender)) return;
   if (sender != nullptr && sender->entry.epoch != epoch && record_epoch(now, epoch)) {
     sender->is_planned = true;
     sender->path = {.rtt = sender->path.rtt, .state = State::kOpening};
@@ -224,7 +228,7 @@ void PathModel::record_other_cell(const OtherCellFrame& cell, double phase) {
     cells_ = std::make_unique<CellSelector>(cell, phase);
 }
 
-// The routes that still answer stay open until the new cell's work (I9).
+// The routes that still answer stay in use until the new cell's plan (I9).
 void PathModel::move_to_cell(MonotonicTime now, Route& route, Duration round_trip) {
   for (Route& other : routes_) {
     if (&other != &route && !search_.is_silent() && other.path.timeout_count == 0) continue;
@@ -236,8 +240,14 @@ void PathModel::move_to_cell(MonotonicTime now, Route& route, Duration round_tri
   cell_entry_id_ = route.entry.proxy_id;
   cell_entry_deadline_ = now + timing::kMaxTakeoverDelay;
   needs_plan_ = route.is_planned = true;
+  route.is_in_other_cell = false;
   route.path = {.state = State::kOpening, .due = Priority::kNeeded};
   route.path.rtt.add_sample(round_trip);
+}
+
+bool PathModel::accept_evidence(Route& route) {
+  route.is_in_other_cell &= !search_.is_silent();
+  return !route.is_in_other_cell;
 }
 
 // Returns false if the reply came on a carrier that the flow does not change to. Answering its
@@ -462,8 +472,18 @@ void PathModel::repair_routes(PathContext& context) {
   }
 }
 
+// A CLOSE would cut off the acknowledgements of the messages that were sent through it.
+void PathModel::close_other_cell_route(PathContext& context, Route& route) {
+  const bool is_needed = context.has_pending_messages || count_working_routes() < required_count_;
+  if (route.path.state == State::kClosed || (is_needed && !context.is_due(cell_entry_deadline_)))
+    return;
+  if (context.try_spend(Priority::kNeeded)) context.output.send_close(route);
+  route.path = {};
+}
+
 void PathModel::serve_route(PathContext& context, Route& route) {
   Path& path = route.path;
+  if (route.is_in_other_cell) return close_other_cell_route(context, route);
   if (path.is_probing) return;
   const std::size_t working_count = count_working_routes();
   // A route that is no longer planned stays open until enough others work (I9).
@@ -516,6 +536,7 @@ std::optional<RouteReportFrame> PathModel::make_report() const {
   RouteReportFrame report;
   for (const Route& route : routes_) {
     const Path& path = route.path;
+    if (route.is_in_other_cell) continue;
     if (path.has_failed() && !search_.is_silent()) {
       report.proxy_ids.push_back(route.entry.proxy_id);
     } else if (path.state == State::kOpen || path.is_probing || path.due == Priority::kNeeded) {

@@ -89,6 +89,8 @@ class PathModel {
   [[nodiscard]] bool has_connected() const { return has_connected_; }
 
  private:
+  // Returns false if `route` is in the cell that the flow has left, unless its own is silent.
+  bool accept_evidence(Route& route);
   bool record_reply(MonotonicTime now, Route& route, Carrier carrier);
   void record_challenge(MonotonicTime now, Route& route, const PathChallengeFrame& challenge);
   // Returns whether no datagram has had `epoch` before. Only then does it add to the budget.
@@ -103,6 +105,7 @@ class PathModel {
 
   void start_round(MonotonicTime now);
   void repair_routes(PathContext& context);
+  void close_other_cell_route(PathContext& context, Route& route);
   void serve_route(PathContext& context, Route& route);
   [[nodiscard]] Duration get_round_period() const {
     return timing::compute_round_period(interval_.get_interval());

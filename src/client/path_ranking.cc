@@ -59,7 +59,8 @@ Succession make_succession(const RouteTable& routes, const Transmission& transmi
 
 Standing get_standing(const Route& route) {
   const Path& path = route.path;
-  if (path.state == Path::State::kClosed && !route.is_planned) return Standing::kSpare;
+  if (route.is_in_other_cell || (path.state == Path::State::kClosed && !route.is_planned))
+    return Standing::kSpare;
   if (path.is_unavailable) return Standing::kUnavailable;
   if (path.is_minority()) return path.is_answering() ? Standing::kMinority : Standing::kUnproven;
   const int doubt_count = path.timeout_count + (path.state == Path::State::kMoved ? 1 : 0);

@@ -41,6 +41,7 @@ void RouteTable::apply_route_list(const RouteList& routes) {
     if (merged.find_route(entry.proxy_id) != nullptr) continue;
     const Route* existing = find_route(entry.proxy_id);
     Route& route = merged.routes_.emplace_back(existing != nullptr ? *existing : Route{entry});
+    route.is_in_other_cell = false;
     const bool is_news = std::exchange(route.listed_epoch, entry.epoch) != entry.epoch;
     if (is_news || route.entry.epoch == entry.epoch) route.set_address(entry.address);
     if (!is_news || route.entry.epoch == entry.epoch) continue;
@@ -64,6 +65,14 @@ void RouteTable::apply_alternate_routes(const RouteList& routes) {
     if (route != nullptr && route->entry.address.ip.is_ipv4() != entry.address.ip.is_ipv4()) {
       route->alternate_address = entry.address;
     }
+  }
+}
+
+void RouteTable::record_cell_change(ProxyId sender_id) {
+  for (Route& route : std::span(routes_).subspan(listed_count_)) {
+    if (route.entry.proxy_id == sender_id) continue;
+    route.is_in_other_cell = true;
+    route.path = {.state = route.path.is_answering() ? Path::State::kMoved : Path::State::kClosed};
   }
 }
 

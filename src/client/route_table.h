@@ -19,6 +19,7 @@ struct Route {
   SocketAddress alternate_address;  // In the other IP version.
   SocketAddress observed_address;   // From which the proxy has answered instead of entry.address.
   bool is_planned = false;          // The phone keeps it open.
+  bool is_in_other_cell = false;    // The flow has left its cell, and only receives through it.
   bool is_clock_behind = false;     // In its latest reply, compared with the flow's clock.
   Epoch listed_epoch;  // A list that repeats it is older than what the proxy itself has said since.
   Path path;
@@ -50,6 +51,8 @@ class RouteTable {
   // open that epoch.
   void apply_route_list(const RouteList& routes);
   void apply_alternate_routes(const RouteList& routes);
+  // The latest list, which `sender_id` sent, is of another cell than the earlier ones.
+  void record_cell_change(ProxyId sender_id);
   Route& add_unlisted_route(const RouteEntry& entry);
   // Removes the unlisted routes of which the phone has nothing to report or to expect.
   void remove_unused_routes();
