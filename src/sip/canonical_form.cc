@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sip/characters.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -22,8 +24,9 @@ bool can_stop_parser(const Header& header) {
 bool has_optional_whitespace(std::string_view via_list) {
   while (!via_list.empty()) {
     const std::string_view via = consume_element(via_list);
-    if (via.find(' ', via.find(' ') + 1) != std::string_view::npos ||
-        via.find('\t') != std::string_view::npos) {
+    const std::size_t index = find_any<' ', '\t'>(via);
+    if (index != via.size() &&
+        (via[index] == '\t' || find_any<' ', '\t'>(via, index + 1) != via.size())) {
       return true;
     }
   }
@@ -32,7 +35,7 @@ bool has_optional_whitespace(std::string_view via_list) {
 
 bool needs_rewrite(const Header& header) {
   return header.line[header.name.size()] != ':' ||
-         header.line.find('\n') != header.line.size() - 1 ||
+         find_any<'\n'>(header.line) != header.line.size() - 1 ||
          (header.type == HeaderType::kVia && has_optional_whitespace(header.value));
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sip/characters.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -68,16 +70,23 @@ class MessageParser {
  private:
   // Keeps the first error.
   void set_error(std::string_view error) {
-    if (message_.syntax_error.empty()) message_.syntax_error = error;
+    if (!error.empty() && message_.syntax_error.empty()) message_.syntax_error = error;
   }
 
   // Returns the next line without its terminator.
-  std::string_view consume_line() {
+  [[gnu::always_inline]] std::string_view consume_line() {
+    const std::size_t size = find_any<'\r', '\n'>(remainder_);
+    if (!remainder_.substr(size).starts_with(kCrlf)) return consume_malformed_line();
+    const std::string_view line = remainder_.substr(0, size);
+    remainder_.remove_prefix(size + kCrlf.size());
+    return line;
+  }
+
+  [[gnu::cold]] std::string_view consume_malformed_line() {
     std::string_view line = remainder_.substr(0, remainder_.find('\n'));
     if (line.size() == remainder_.size()) set_error("Missing Empty Line After Headers");
     remainder_.remove_prefix(std::min(line.size() + 1, remainder_.size()));
-    if (line.empty() || line.find('\r') != line.size() - 1)
-      set_error("Line Terminator Is Not CRLF");
+    set_error("Line Terminator Is Not CRLF");
     if (line.ends_with('\r')) line.remove_suffix(1);
     return line;
   }
@@ -110,7 +119,7 @@ class MessageParser {
 
   void parse_header(std::string_view line) {
     std::string_view remainder = line;
-    const std::string_view name = consume_token(remainder);
+    const std::string_view name = consume_characters(remainder, kTokenCharacters);
     while (remainder.starts_with(' ') || remainder.starts_with('\t')) remainder.remove_prefix(1);
     if (name.empty() || !remainder.starts_with(':')) {
       set_error("Malformed Header Name");
@@ -119,7 +128,8 @@ class MessageParser {
     const HeaderType type = get_header_type(name);
     ++header_counts_[static_cast<std::size_t>(type)];
     // Trimming the end first keeps an empty value at the colon, and so inside `line`.
-    const std::string_view value = trim_whitespace(trim_whitespace(remainder).substr(1));
+    const std::string_view value =
+        trim_characters(trim_characters(remainder, kWhitespace).substr(1), kWhitespace);
     message_.headers.push_back({type, name, value, line});
     if (lacks_value(type, value)) {
       set_error(kHeaderDefinitions[static_cast<std::size_t>(type)].empty_error);
@@ -127,6 +137,7 @@ class MessageParser {
   }
 
   void check_header_counts() {
+#pragma GCC unroll 20
     for (std::size_t index = 0; index < kHeaderDefinitions.size(); ++index) {
       if (header_counts_[index] == 0) set_error(kHeaderDefinitions[index].missing_error);
       if (header_counts_[index] > 1) set_error(kHeaderDefinitions[index].repeated_error);
@@ -184,7 +195,11 @@ class MessageParser {
 
 HeaderType get_header_type(std::string_view name) {
   // Unrolled, the comparisons are against constant sizes and strings.
-#pragma GCC unroll 18
+#pragma GCC unroll 20
+  for (std::size_t index = 1; index < kHeaderDefinitions.size(); ++index) {
+    if (name == kHeaderDefinitions[index].name) return static_cast<HeaderType>(index);
+  }
+#pragma GCC unroll 20
   for (std::size_t index = 1; index < kHeaderDefinitions.size(); ++index) {
     const HeaderDefinition& definition = kHeaderDefinitions[index];
     if (is_equal_ignoring_case(name,

@@ -7,48 +7,20 @@
 #include <charconv>
 
 #include "base/socket_address.h"
+#include "sip/characters.h"
 
 namespace sigedge::sip {
 namespace {
 
-class CharacterSet {
- public:
-  constexpr CharacterSet(std::initializer_list<std::string_view> groups) {
-    for (const std::string_view group : groups) {
-      for (const char character : group) members_[static_cast<std::uint8_t>(character)] = true;
-    }
-  }
-  [[nodiscard]] bool contains(char character) const {
-    return members_[static_cast<std::uint8_t>(character)];
-  }
-
- private:
-  std::array<bool, 256> members_{};
-};
-
 constexpr std::size_t kMaxPortDigitCount = 5;
 
-constexpr std::string_view kAlphanumerics =
-    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
-constexpr CharacterSet kWhitespace = {" \t\r\n"};
-constexpr CharacterSet kTokenCharacters = {kAlphanumerics, "-.!%*_+`'~"};
 constexpr CharacterSet kHostNameCharacters = {kAlphanumerics, "-._"};
 constexpr CharacterSet kAlphanumericCharacters = {kAlphanumerics};
 constexpr CharacterSet kUriDelimiters = {"\"<>\\\x7f"};
 constexpr CharacterSet kIpv6Characters = {"0123456789abcdefABCDEF:."};
 
-// Most calls consume zero or one character, so the call itself would dominate.
-[[gnu::always_inline]] inline std::string_view consume_characters(std::string_view& text,
-                                                                  const CharacterSet& characters) {
-  const char* end = text.begin();
-  while (end != text.end() && characters.contains(*end)) ++end;
-  const std::string_view prefix(text.begin(), end);
-  text = {end, text.end()};
-  return prefix;
-}
-
 // Removes `separator` and the whitespace around it. Returns whether it was present.
-bool consume_separator(std::string_view& text, char separator) {
+[[gnu::always_inline]] inline bool consume_separator(std::string_view& text, char separator) {
   consume_characters(text, kWhitespace);
   if (!text.starts_with(separator)) return false;
   text.remove_prefix(1);
@@ -60,10 +32,11 @@ bool consume_separator(std::string_view& text, char separator) {
 template <char Delimiter>
 std::size_t find_delimiter(std::string_view text) {
   for (std::size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == Delimiter) return index;
+    index = find_any<Delimiter, '<', '"'>(text, index);
+    if (index == text.size() || text[index] == Delimiter) return index;
     if (text[index] == '<') {
-      index = std::min(text.find('>', index), text.size());
-    } else if (text[index] == '"') {
+      index = find_any<'>'>(text, index);
+    } else {
       for (++index; index < text.size() && text[index] != '"'; ++index) {
         if (text[index] == '\\') ++index;
       }
@@ -75,9 +48,7 @@ std::size_t find_delimiter(std::string_view text) {
 }  // namespace
 
 std::string_view trim_whitespace(std::string_view text) {
-  consume_characters(text, kWhitespace);
-  while (!text.empty() && kWhitespace.contains(text.back())) text.remove_suffix(1);
-  return text;
+  return trim_characters(text, kWhitespace);
 }
 
 std::string unfold_lines(std::string_view text) {
@@ -101,10 +72,8 @@ std::string_view consume_token(std::string_view& text) {
 }
 
 std::string_view consume_element(std::string_view& list) {
-  // Most lists have one element, which memchr establishes faster than find_delimiter.
-  const std::size_t size =
-      list.find(',') == std::string_view::npos ? list.size() : find_delimiter<','>(list);
-  const std::string_view element = trim_whitespace(list.substr(0, size));
+  const std::size_t size = find_delimiter<','>(list);
+  const std::string_view element = trim_characters(list.substr(0, size), kWhitespace);
   list.remove_prefix(size);
   consume_separator(list, ',');
   return element;
@@ -122,9 +91,9 @@ std::optional<Parameter> consume_parameter(std::string_view& parameters) {
   if (!parameters.starts_with(';')) return std::nullopt;
   Parameter parameter{.text = parameters.substr(0, 1 + find_delimiter<';'>(parameters.substr(1)))};
   parameters.remove_prefix(parameter.text.size());
-  const std::string_view content = trim_whitespace(parameter.text.substr(1));
+  const std::string_view content = trim_characters(parameter.text.substr(1), kWhitespace);
   std::string_view remainder = content;
-  parameter.name = consume_token(remainder);
+  parameter.name = consume_characters(remainder, kTokenCharacters);
   if (consume_separator(remainder, '=') && !remainder.empty()) {
     parameter.value = remainder;
   } else {
@@ -133,7 +102,8 @@ std::optional<Parameter> consume_parameter(std::string_view& parameters) {
   return parameter;
 }
 
-std::optional<Parameter> find_parameter(std::string_view parameters, std::string_view name) {
+[[gnu::flatten]] std::optional<Parameter> find_parameter(std::string_view parameters,
+                                                         std::string_view name) {
   while (const auto parameter = consume_parameter(parameters)) {
     if (is_equal_ignoring_case(parameter->name, name)) return parameter;
   }
@@ -234,6 +204,7 @@ bool is_absolute_uri(std::string_view text) {
 
 std::string escape_uri_text(std::string_view text, std::string_view safe_punctuation) {
   std::string output;
+  output.reserve(text.size());
   for (const char character : text) {
     if (kAlphanumericCharacters.contains(character) ||
         safe_punctuation.find(character) != std::string_view::npos) {

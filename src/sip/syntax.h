@@ -1,8 +1,6 @@
 // Parsers for SIP header values (RFC 3261 section 25). Results are views into the input.
 #pragma once
 
-#include <strings.h>
-
 #include <cstdint>
 #include <initializer_list>
 #include <optional>
@@ -21,8 +19,14 @@ inline void append_parts(std::string& output, TextParts parts) {
 }
 
 inline bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
-  return left.size() == right.size() &&
-         (left == right || strncasecmp(left.data(), right.data(), left.size()) == 0);
+  if (left.size() != right.size()) return false;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    if (left[index] == right[index]) continue;
+    constexpr char kCaseBit = 'a' - 'A';
+    const int letter = left[index] | kCaseBit;
+    if (letter != (right[index] | kCaseBit) || letter < 'a' || letter > 'z') return false;
+  }
+  return true;
 }
 
 bool contains_ignoring_case(const auto& candidates, std::string_view text) {
