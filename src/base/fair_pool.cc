@@ -30,22 +30,21 @@ bool FairPool::try_acquire(IdentityHash identity, std::size_t amount) {
 
 void FairPool::release(IdentityHash identity, std::size_t amount) {
   if (amount == 0) return;
-  const auto usage = usage_by_identity_.find(identity);
-  SIGEDGE_CHECK(usage != usage_by_identity_.end() && usage->second >= amount);
+  std::size_t* usage = usage_by_identity_.find_value(identity);
+  SIGEDGE_CHECK(usage != nullptr && *usage >= amount);
   total_usage_ -= amount;
-  usage->second -= amount;
-  if (usage->second == 0) usage_by_identity_.erase(usage);
+  *usage -= amount;
+  if (*usage == 0) usage_by_identity_.erase_entry(identity);
 }
 
 void FairPool::transfer_usage(IdentityHash source, IdentityHash destination) {
-  if (const auto usage = usage_by_identity_.extract(source)) {
-    usage_by_identity_[destination] += usage.mapped();
-  }
+  const std::size_t usage = get_usage(source);
+  if (usage_by_identity_.erase_entry(source)) usage_by_identity_[destination] += usage;
 }
 
 std::size_t FairPool::get_usage(IdentityHash identity) const {
-  const auto usage = usage_by_identity_.find(identity);
-  return usage == usage_by_identity_.end() ? 0 : usage->second;
+  const std::size_t* usage = usage_by_identity_.find_value(identity);
+  return usage == nullptr ? 0 : *usage;
 }
 
 bool FifoFairPool::try_acquire(IdentityHash identity, std::size_t amount) {

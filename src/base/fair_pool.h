@@ -5,7 +5,7 @@
 #include <deque>
 #include <string_view>
 
-#include "base/hash_map.h"
+#include "base/flat_map.h"
 #include "base/rate_limiter.h"
 #include "base/time.h"
 
@@ -40,13 +40,14 @@ class FairPool {
   // Moves all that `source` holds to `destination`, even beyond its share.
   void transfer_usage(IdentityHash source, IdentityHash destination);
 
+  void prefetch_usage(IdentityHash identity) const { usage_by_identity_.prefetch_entry(identity); }
   [[nodiscard]] std::size_t get_usage(IdentityHash identity) const;
   [[nodiscard]] std::size_t get_total_usage() const { return total_usage_; }
 
  private:
   ShareLimits limits_;
   std::size_t total_usage_ = 0;
-  HashMap<IdentityHash, std::size_t> usage_by_identity_;  // No value is 0.
+  FlatMap<IdentityHash, std::size_t> usage_by_identity_;  // No value is 0.
 };
 
 // A FairPool that is released in the order of acquisition, such as a stream's send buffer.

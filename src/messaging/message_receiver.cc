@@ -30,9 +30,8 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
   Bucket& bucket = buckets_[get_bucket_end(fragment.deadline)];
   const PeerMessageId id{peer, fragment.message_id};
 
-  if (const auto entry = bucket.complete_messages.find(id);
-      entry != bucket.complete_messages.end()) {
-    CompleteMessage& message = entry->second;
+  if (CompleteMessage* entry = bucket.complete_messages.find_value(id)) {
+    CompleteMessage& message = *entry;
     if (message.latest_proxy != proxy_id) {
       message.previous_proxy = std::exchange(message.latest_proxy, proxy_id);
     }
@@ -49,7 +48,7 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
                               : reassemble_message(bucket, id, fragment, identity);
   if (result.status == FragmentResult::Status::kComplete) {
     if (!try_count_message(bucket, identity)) return {};
-    bucket.complete_messages.emplace(id, CompleteMessage{proxy_id, proxy_id});
+    bucket.complete_messages[id] = {proxy_id, proxy_id};
   }
   return result;
 }
@@ -57,15 +56,15 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
 bool MessageReceiver::is_complete(const MessageKey& key) const {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
   return bucket != buckets_.end() &&
-         bucket->second.complete_messages.contains(PeerMessageId{key.peer, key.id});
+         bucket->second.complete_messages.find_value({key.peer, key.id}) != nullptr;
 }
 
 ProxyIdList MessageReceiver::confirm_delivery(const MessageKey& key, CoreNodeId core_node) {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
   if (bucket == buckets_.end()) return {};
-  const auto entry = bucket->second.complete_messages.find(PeerMessageId{key.peer, key.id});
-  if (entry == bucket->second.complete_messages.end()) return {};
-  CompleteMessage& message = entry->second;
+  CompleteMessage* entry = bucket->second.complete_messages.find_value({key.peer, key.id});
+  if (entry == nullptr) return {};
+  CompleteMessage& message = *entry;
   message.is_delivered = true;
   message.core_node = core_node;
   if (message.previous_proxy == message.latest_proxy) return {message.latest_proxy};
@@ -75,20 +74,21 @@ ProxyIdList MessageReceiver::confirm_delivery(const MessageKey& key, CoreNodeId 
 void MessageReceiver::cancel_delivery(const MessageKey& key) {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
   if (bucket == buckets_.end()) return;
-  message_count_ -= bucket->second.complete_messages.erase(PeerMessageId{key.peer, key.id});
+  if (bucket->second.complete_messages.erase_entry({key.peer, key.id})) --message_count_;
 }
 
 void MessageReceiver::forget_expired(ClusterTime now) {
   while (!buckets_.empty() && buckets_.begin()->first <= now) {
-    const auto& [end, bucket] = *buckets_.begin();
+    const ClusterTime end = buckets_.begin()->first;
+    const Bucket& bucket = buckets_.begin()->second;
     if (limits_.max_sender_count == 0) {
       forgotten_messages_.add_all_messages(end);
     } else {
-      for (const auto& [id, message] : bucket.complete_messages) {
+      bucket.complete_messages.visit_entries([&](const PeerMessageId& id, const CompleteMessage&) {
         forgotten_messages_.add_message(id.second, end, limits_.max_sender_count);
-      }
+      });
     }
-    message_count_ -= bucket.complete_messages.size();
+    message_count_ -= bucket.complete_messages.get_size();
     for (const IdentityHash identity : bucket.charged_identities)
       pools_->messages.release(identity);
     for (const auto& [id, reassembly] : bucket.reassemblies) release_memory(reassembly);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/fair_pool.h"
-#include "base/hash_map.h"
+#include "base/flat_map.h"
 #include "messaging/forgotten_messages.h"
 #include "messaging/message_types.h"
 #include "protocol/frames.h"
@@ -84,7 +84,7 @@ class MessageReceiver {
   // The messages whose deadlines are in one short interval. A bucket is freed as a whole, and is
   // small enough that its growth does not stall the caller.
   struct Bucket {
-    HashMap<PeerMessageId, CompleteMessage> complete_messages;
+    FlatMap<PeerMessageId, CompleteMessage> complete_messages;
     std::map<PeerMessageId, Reassembly> reassemblies;
     std::vector<IdentityHash> charged_identities;  // One for each unit held in Pools::messages.
   };

@@ -69,7 +69,9 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   available_bytes_ -= content.size() + kPendingMessageOverhead;
 
   const std::uint64_t number = ++last_number_;
-  PendingMessage& message = peers_[peer].messages[number];
+  PeerMessages& peer_messages = peers_[peer];
+  PendingMessage& message = peer_messages.messages[number];
+  message.peer_messages = &peer_messages;
   message.peer = peer;
   message.number = number;
   message.content = std::move(content);
@@ -80,7 +82,7 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
   message.ordering_key = options.ordering_key;
   if (options.ordering_key) {
-    auto& ordered_messages = peers_.at(peer).ordered_messages;
+    auto& ordered_messages = peer_messages.ordered_messages;
     const auto entry = ordered_messages.emplace(*options.ordering_key, number).first;
     message.awaits_predecessor =
         entry != ordered_messages.begin() && std::prev(entry)->first == entry->first;
@@ -131,7 +133,7 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
       (!message->has_rtt_estimate && !link_.get_routes(now, peer).rtt.has_estimate())) {
     rtt = now - *message->first_sent_at;
   }
-  add_retransmission_credit(peers_.at(peer));
+  add_retransmission_credit(*message->peer_messages);
   record_round_trip(now, *message);
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
   finish_message(*message, SendOutcome::kAcknowledged);
@@ -139,9 +141,9 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
 }
 
 void MessageSender::record_round_trip(MonotonicTime now, const PendingMessage& message) {
-  peers_.at(message.peer)
-      .window.record_ack(now, {count_fragments(message.content), now - *message.first_sent_at,
-                               now - message.last_sent_at});
+  message.peer_messages->window.record_ack(
+      now,
+      {count_fragments(message.content), now - *message.first_sent_at, now - message.last_sent_at});
 }
 
 void MessageSender::add_retransmission_credit(PeerMessages& peer) {
@@ -248,7 +250,7 @@ void MessageSender::fail_unsent_messages(const EndpointId& peer) {
 }
 
 void MessageSender::handle_timeout(MonotonicTime now) {
-  while (get_next_deadline() <= now) handle_message_timeout(now, *timers_.begin()->second);
+  while (get_next_deadline() <= now) handle_message_timeout(now, timers_.get_first());
 }
 
 void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& message) {
@@ -287,7 +289,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
   if (!message.current_proxies.empty() && !std::exchange(message.has_timed_out, true)) {
     message.has_lost_both_copies = message.current_proxies.size() > 1;
     // Without a round-trip sample, the timeout may only have been too short.
-    if (message.has_rtt_estimate) ++peers_.at(message.peer).timed_out_count;
+    if (message.has_rtt_estimate) ++message.peer_messages->timed_out_count;
   }
   for (const ProxyId proxy_id : message.current_proxies) {
     link_.handle_route_timeout(now, message.peer, proxy_id);
@@ -332,7 +334,7 @@ MonotonicTime MessageSender::find_queued_timeout(MonotonicTime now, const Pendin
 // While a peer acknowledges nothing, one message at a time probes its routes for all the others
 // (journal/0400-recovery-of-a-saturated-link.md).
 bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage& message) {
-  PeerMessages& peer = peers_.at(message.peer);
+  PeerMessages& peer = *message.peer_messages;
   if (message.number == peer.probe_number) return true;
   const auto is_urgent = [&](const PendingMessage& candidate) {
     return now - *candidate.first_sent_at < kBackoffAge;
@@ -348,7 +350,7 @@ bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage
 }
 
 bool MessageSender::try_enter_window(MonotonicTime now, PendingMessage& message) {
-  PeerMessages& peer = peers_.at(message.peer);
+  PeerMessages& peer = *message.peer_messages;
   if (message.window_state == WindowState::kOutside && !peer.window.is_full()) {
     peer.window.add_fragments(count_fragments(message.content));
   } else if (message.window_state <= WindowState::kWaiting) {
@@ -363,7 +365,7 @@ bool MessageSender::try_enter_window(MonotonicTime now, PendingMessage& message)
 }
 
 void MessageSender::leave_window(PendingMessage& message) {
-  PeerMessages& peer = peers_.at(message.peer);
+  PeerMessages& peer = *message.peer_messages;
   if (message.window_state == WindowState::kWaiting) {
     peer.waiting_times.erase({message.priority, message.expires_at, message.number});
   } else if (message.window_state != WindowState::kOutside) {
@@ -419,7 +421,7 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   std::optional<ProxyId> second_proxy;
   if (routes.is_redundant && message.current_proxies.size() < 2 && !message.has_timed_out &&
       !message.has_waited) {
-    const PeerMessages& peer = peers_.at(message.peer);
+    const PeerMessages& peer = *message.peer_messages;
     if (!is_congested(peer.timed_out_count, peer.messages.size())) {
       second_proxy =
           find_untried_route(routes, routes.proxies.size() - routes.silent_count, tried_proxies);
@@ -497,7 +499,7 @@ void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, Transmi
   erase_proxy(message.sampled_proxies, proxy_id);
   message.tried_proxies.push_back(proxy_id);
   message.current_proxies.push_back(proxy_id);
-  if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
+  if (auto& copies = message.peer_messages->copies) copies->emplace(proxy_id, message.number);
   link_.handle_transmission(
       message.peer, {kind, proxy_id, message.number, message.content, message.timeout_count,
                      message.has_timed_out, other_proxy_id, message.gateway_id, message.priority});
@@ -522,7 +524,7 @@ void MessageSender::send_missing_fragments(const PendingMessage& message, ProxyI
 
 bool MessageSender::remove_current_proxy(PendingMessage& message, ProxyId proxy_id) {
   if (!erase_proxy(message.current_proxies, proxy_id)) return false;
-  if (auto& copies = peers_.at(message.peer).copies) copies->erase({proxy_id, message.number});
+  if (auto& copies = message.peer_messages->copies) copies->erase({proxy_id, message.number});
   return true;
 }
 
@@ -533,14 +535,13 @@ void MessageSender::remove_current_proxies(PendingMessage& message) {
 }
 
 void MessageSender::set_timer(PendingMessage& message, MonotonicTime time) {
-  timers_.erase({message.timeout_at, message.number});
   message.timeout_at = std::min(time, message.expires_at);
-  timers_.insert({{message.timeout_at, message.number}, &message});
+  timers_.update_timer(message);
 }
 
 void MessageSender::release_successor(const PendingMessage& message) {
   if (!message.ordering_key) return;
-  PeerMessages& peer = peers_.at(message.peer);
+  PeerMessages& peer = *message.peer_messages;
   peer.ordered_messages.erase({*message.ordering_key, message.number});
   const auto first = peer.ordered_messages.lower_bound({*message.ordering_key, 0});
   if (first == peer.ordered_messages.end() || first->first != *message.ordering_key) return;
@@ -552,16 +553,17 @@ void MessageSender::release_successor(const PendingMessage& message) {
 void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome) {
   const std::uint64_t number = message.number;
   available_bytes_ += message.content.size() + kPendingMessageOverhead;
-  timers_.erase({message.timeout_at, number});
+  timers_.remove_timer(message);
   leave_window(message);
   release_successor(message);
   link_.complete_send(message.peer, number, outcome, std::move(message.content));
 
-  const auto peer = peers_.find(message.peer);
-  if (peer->second.copies) remove_current_proxies(message);
-  if (message.has_timed_out && message.has_rtt_estimate) --peer->second.timed_out_count;
-  peer->second.messages.erase(number);
-  if (peer->second.messages.empty()) peers_.erase(peer);
+  PeerMessages& peer = *message.peer_messages;
+  const EndpointId endpoint = message.peer;
+  if (peer.copies) remove_current_proxies(message);
+  if (message.has_timed_out && message.has_rtt_estimate) --peer.timed_out_count;
+  peer.messages.erase(number);
+  if (peer.messages.empty()) peers_.erase(endpoint);
   if (peers_.empty()) peers_ = decltype(peers_)();  // An idle sender holds no memory.
 }
 

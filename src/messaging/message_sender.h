@@ -10,6 +10,7 @@
 #include "messaging/congestion_window.h"
 #include "messaging/message_types.h"
 #include "messaging/rtt_estimator.h"
+#include "messaging/timer_heap.h"
 #include "protocol/frames.h"
 
 namespace sigedge {
@@ -145,12 +146,10 @@ class MessageSender {
   void fail_unsent_messages(const EndpointId& peer);
 
   void handle_timeout(MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_next_deadline() const {
-    return timers_.empty() ? kNoDeadline : timers_.begin()->first.first;
-  }
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return timers_.get_next_deadline(); }
 
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
-  [[nodiscard]] std::size_t get_pending_count() const { return timers_.size(); }
+  [[nodiscard]] std::size_t get_pending_count() const { return timers_.get_size(); }
   [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }
   [[nodiscard]] std::uint64_t get_second_copy_count() const { return second_copy_count_; }
 
@@ -165,12 +164,15 @@ class MessageSender {
     kInFlight,
   };
 
+  struct PeerMessages;
   struct PendingMessage {
     EndpointId peer;
+    PeerMessages* peer_messages = nullptr;  // Which has this one.
     std::uint64_t number = 0;
     Bytes content;
     MonotonicTime expires_at;
     MonotonicTime timeout_at;
+    std::size_t timer_index = kNoTimerIndex;
     std::uint64_t missing_fragments = 0;
     std::optional<std::uint64_t> ordering_key;
 
@@ -263,8 +265,7 @@ class MessageSender {
   std::uint64_t retransmission_count_ = 0;
   std::uint64_t second_copy_count_ = 0;
   HashMap<EndpointId, PeerMessages> peers_;
-  // One entry per message, by its `timeout_at` and number.
-  std::map<std::pair<MonotonicTime, std::uint64_t>, PendingMessage*> timers_;
+  TimerHeap<PendingMessage> timers_;  // Has every message.
 };
 
 }  // namespace sigedge
