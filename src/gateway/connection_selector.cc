@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace sigedge::gateway {
 namespace {
 
@@ -53,6 +55,11 @@ ConnectionSelector::ConnectionSelector(std::size_t common_count)
 std::size_t ConnectionSelector::select_overflow_connection(IdentityHash identity) const {
   if (overflow_count_ == 0) return 0;
   return common_count_ + static_cast<std::uint64_t>(identity) / kWindowCount % overflow_count_;
+}
+
+void ConnectionSelector::prefetch_call(const sip::TransactionKey& call, IdentityHash identity) {
+  calls_.prefetch_record(call, identity);
+  prefetch_memory(&get_windows(identity), sizeof(IdentityWindows));
 }
 
 void ConnectionSelector::submit_request(MonotonicTime now, CoreRequest request) {

@@ -31,6 +31,8 @@ class ConnectionSelector {
   [[nodiscard]] std::size_t get_connection_count() const { return common_count_ + overflow_count_; }
   [[nodiscard]] std::size_t select_overflow_connection(IdentityHash identity) const;
 
+  // Starts to load what submit_request() needs into the cache.
+  void prefetch_call(const sip::TransactionKey& call, IdentityHash identity);
   void submit_request(MonotonicTime now, CoreRequest request);
   void record_response(MonotonicTime now, const sip::FirstResponse& response);
   void handle_tick(MonotonicTime now);

@@ -140,8 +140,8 @@ class GatewayWorker final : private RelayOutput,
   std::optional<Detour> select_detour(const UplinkMessage& message,
                                       const sip::UplinkDecision& decision);
   void release_stalled_deliveries();
-  void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
-                       Delivery delivery);
+  void forward_request(const UplinkMessage& message, const sip::Message& request,
+                       sip::UplinkDecision decision, Delivery delivery);
   void copy_cancel_to_other_nodes(const Delivery& delivery, const sip::Message& request,
                                   CoreMessage cancel);
   // Returns the node that has the transaction of `request`, if no other may get it.

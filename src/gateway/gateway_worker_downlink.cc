@@ -31,7 +31,8 @@ void GatewayWorker::send_refusal(const sip::Peer& source, const sip::Message& re
 }
 
 void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& frame) {
-  sip::DownlinkDecision decision = rules_.route_downlink(source, frame);
+  sip::ProxiedMessage proxied(frame);
+  sip::DownlinkDecision decision = rules_.route_downlink(source, proxied);
   if (!decision.is_forwarded() && is_response(frame)) {
     if (const auto response = probes_.parse_response(frame.text)) {
       // The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
@@ -54,6 +55,9 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
     if (decision.status_code == 482 && may_have_moved_emergency_call(endpoint, decision.message)) {
       return;
     }
+    // The next two steps may replace an ACK.
+    const sip::Message* parsed =
+        proxied.get_message().method == "ACK" ? nullptr : proxied.find_forwarded_message();
     if (auto cancel = convert_tagged_ack(decision.message, kTimeoutTag))
       decision.message = *std::move(cancel);
     auto [message, awaits_path] =
@@ -62,7 +66,11 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
       relay_.watch_paths(endpoint);
       cells_.get_sender().watch_paths(now_, endpoint, decision.cells);
     }
-    transactions_.send_message(now_, endpoint, std::move(message), decision.cells);
+    if (parsed != nullptr) {
+      transactions_.send_message(now_, endpoint, *parsed, std::move(message), decision.cells);
+    } else {
+      transactions_.send_message(now_, endpoint, std::move(message), decision.cells);
+    }
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});

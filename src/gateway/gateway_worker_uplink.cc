@@ -62,12 +62,20 @@ void GatewayWorker::route_phone_message(const UplinkMessage& message) {
     if (unaddressed_requests_.try_hold_request(now_, message)) return relay_.watch_path(message);
     return queued_cancellations_.push_back(message.key);
   }
+  const sip::Message parsed = sip::parse_message(text);
+  const IdentityHash identity = hash_identity(message.identity);
+  // These cache misses overlap with the rules.
+  if (parsed.is_request()) {
+    transactions_.prefetch_request(
+        sip::make_transaction_key(endpoint, parsed, sip::Side::kFlow, parsed.method), identity);
+    connection_selector_.prefetch_call(sip::make_call_key(endpoint, parsed), identity);
+  }
   // The phone chooses the deadline, but cannot date a message in the future.
   const sip::Submission submission{
       message.key.deadline - std::max(message.time_to_deadline, timing::kSendTimeout),
       message.key.id};
   sip::UplinkDecision decision =
-      rules_.route_uplink(endpoint, message.identity, text,
+      rules_.route_uplink(endpoint, message.identity, parsed,
                           {message.phone_address, message.flow_created_at, message.certificate_tag,
                            submission, cells_.record_uplink(message)});
   if (decision.is_forwarded() && try_forward_to_cell(message, decision)) return;
@@ -87,12 +95,12 @@ void GatewayWorker::route_phone_message(const UplinkMessage& message) {
   output_.trace_identity(endpoint, message.identity);
   const Delivery delivery{
       .key = message.key,
-      .identity = hash_identity(message.identity),
+      .identity = identity,
       .size = decision.message.size(),
       .deadline = now_ + std::min(message.time_to_deadline, timing::kSendTimeout),
       .proxy_id = message.detour ? ProxyId{} : message.proxy_id};
   if (!decision.return_path) {
-    forward_request(message, std::move(decision), delivery);
+    forward_request(message, parsed, std::move(decision), delivery);
   } else {
     forward_response(std::move(decision), delivery);
   }
@@ -177,10 +185,9 @@ void GatewayWorker::forward_response(sip::UplinkDecision decision, Delivery deli
   }
 }
 
-void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
-                                    Delivery delivery) {
+void GatewayWorker::forward_request(const UplinkMessage& message, const sip::Message& request,
+                                    sip::UplinkDecision decision, Delivery delivery) {
   const EndpointId& endpoint = message.key.peer;
-  const sip::Message request = sip::parse_message(to_string_view(message.content));
   const std::optional<CoreNodeId> acknowledged_node = find_acknowledged_node(request);
   const bool needs_removed_node = acknowledged_node &&
                                   !pool_.find_node_address(*acknowledged_node) &&

@@ -32,13 +32,14 @@ bool ProxyTrunks::Proxy::is_responsive() const {
 
 void ProxyTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id,
                             std::optional<ProxyId> certified_id) {
-  trunks_.emplace(trunk_id, Trunk{TrunkWriter(output_, trunk_id), now, certified_id});
+  Trunk trunk{TrunkWriter(output_, trunk_id), now, certified_id};
+  trunk_index_[trunk_id] = &trunks_.emplace(trunk_id, std::move(trunk)).first->second;
 }
 
 std::optional<ProxyId> ProxyTrunks::touch_trunk(MonotonicTime now, TrunkId trunk_id) {
-  const auto entry = trunks_.find(trunk_id);
-  if (entry == trunks_.end()) return std::nullopt;
-  Trunk& trunk = entry->second;
+  const auto entry = trunk_index_.find(trunk_id);
+  if (entry == trunk_index_.end()) return std::nullopt;
+  Trunk& trunk = *entry->second;
   if (now - std::exchange(trunk.last_heard_at, now) > timing::kMaxTrunkTransitTime)
     trunk.resumed_at = now;
   trunk.is_unresponsive = false;
@@ -93,6 +94,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
 }
 
 void ProxyTrunks::remove_trunk(MonotonicTime now, TrunkId trunk_id) {
+  trunk_index_.erase(trunk_id);
   if (const auto trunk = trunks_.extract(trunk_id)) detach_trunk(now, trunk.mapped());
 }
 
@@ -104,6 +106,7 @@ void ProxyTrunks::close_trunk(MonotonicTime now, TrunkId trunk_id) {
 
 void ProxyTrunks::close_all_trunks(MonotonicTime now) {
   reconnect_deadline_ = now + kReconnectTime;
+  trunk_index_.clear();
   // No proxy has failed, so no trunk remains on which to report a loss.
   for (const auto& [trunk_id, trunk] : std::exchange(trunks_, {})) {
     detach_trunk(now, trunk);

@@ -192,8 +192,9 @@ class ProxyTrunks {
   TrunkOutput& output_;
   PeerRole role_;
   std::map<TrunkId, Trunk> trunks_;
-  std::uint64_t capacity_version_ = 0;           // Counts the changes of any Proxy::capacity.
-  absl::flat_hash_map<ProxyId, Proxy> proxies_;  // Each has at least one trunk.
+  absl::flat_hash_map<TrunkId, Trunk*> trunk_index_;  // Of `trunks_`, for each message.
+  std::uint64_t capacity_version_ = 0;                // Counts the changes of any Proxy::capacity.
+  absl::flat_hash_map<ProxyId, Proxy> proxies_;       // Each has at least one trunk.
   std::map<ProxyId, TrunkLoss> losses_;  // The latest of each proxy, until its phones have moved.
   // Rebuilt on first use after a change. The second also has the proxies in `losses_`.
   std::optional<Placement> placement_;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "gateway/local_responses.h"
 #include "sip/proxied_message.h"
 #include "sip/request_priority.h"
@@ -12,8 +13,12 @@
 namespace sigedge::gateway {
 namespace {
 
-// Enough to amortize the system calls of a batch.
-constexpr std::size_t kMaxServedPerBatch = 64;
+// A batch amortizes its system calls, and what it serves at once is neither copied nor classified.
+constexpr std::size_t kMinBatchSize = 64;
+constexpr std::size_t kMaxBatchSize = 512;
+constexpr Duration kBatchDuration = 5ms;
+// A queued request has left the cache.
+constexpr std::size_t kPrefetchDistance = 2;
 // While input is unread, a batch serves one request for this many that it has read. Reading thus
 // comes first, and a worker that cannot read everything still forwards some.
 constexpr std::size_t kSubmittedPerServed = 16;
@@ -109,7 +114,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
   if (elapsed > timing::kPauseThreshold) fenced_at_ = now;
 
   const std::size_t max_served_count =
-      has_unread_input ? 1 + submitted_count_ / kSubmittedPerServed : kMaxServedPerBatch;
+      has_unread_input ? 1 + submitted_count_ / kSubmittedPerServed : batch_size_;
   // An admitted request must not starve. Its class is limited when it arrives.
   serve_entries(now, ordinary_, served_count_ + max_served_count / 4);
   for (Entries* entries : {&established_, &ordinary_, &excess_}) {
@@ -126,12 +131,18 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
   was_busy_ = !is_empty();
   if (!was_busy_) meter_.count_served(elapsed, served_count_);
   submitted_count_ = pushed_count_ = served_count_ = 0;
+  batch_size_ = compute_batch_size();
   update_controller(now, has_unread_input);
+}
+
+std::size_t RequestQueue::compute_batch_size() const {
+  const auto count = kBatchDuration / std::max(meter_.predict_delay(1), 1us);
+  return std::clamp<std::size_t>(count, kMinBatchSize, kMaxBatchSize);
 }
 
 bool RequestQueue::try_bypass_queue() {
   ++submitted_count_;
-  if (!is_empty() || served_count_ >= kMaxServedPerBatch || !controller_.get_level().admits_all()) {
+  if (!is_empty() || served_count_ >= batch_size_ || !controller_.get_level().admits_all()) {
     return false;
   }
   ++served_count_;
@@ -161,6 +172,7 @@ void RequestQueue::serve_entries(MonotonicTime now, Entries& entries,
                                  std::size_t max_served_count) {
   for (; !entries.empty() && served_count_ < max_served_count; entries.pop_front()) {
     ++served_count_;
+    if (entries.size() > kPrefetchDistance) prefetch_entry(entries[kPrefetchDistance]);
     Entry& entry = entries.front();
     const Duration delay = now - entry.pushed_at;
     const bool is_expired = delay > timing::kMaxQueueDelay;
@@ -186,6 +198,14 @@ void RequestQueue::serve_entries(MonotonicTime now, Entries& entries,
       output_.route_phone_message(message);
     }
   }
+}
+
+void RequestQueue::prefetch_entry(const Entry& entry) const {
+  bytes_.prefetch_usage(entry.identity);
+  const auto* request = std::get_if<CoreRequest>(&entry.request);
+  const ByteView content = request != nullptr ? to_byte_view(request->text)
+                                              : std::get<PhoneRequest>(entry.request).content;
+  prefetch_memory(content.data(), std::min(content.size(), kFragmentSize));
 }
 
 void RequestQueue::forward_copies(CoreRequest& request) {

@@ -77,7 +77,10 @@ class RequestQueue {
   // Returns null if `entry` exceeds its identity's share of the memory.
   Entry* try_push_entry(Entry entry);
   void serve_entries(MonotonicTime now, Entries& entries, std::size_t max_served_count);
+  void prefetch_entry(const Entry& entry) const;
   void forward_copies(CoreRequest& request);
+  // Returns how many requests a batch has time for.
+  [[nodiscard]] std::size_t compute_batch_size() const;
   void update_controller(MonotonicTime now, bool has_unread_input);
 
   RequestQueueOutput& output_;
@@ -98,6 +101,7 @@ class RequestQueue {
   bool was_busy_ = false;                     // The previous batch left requests.
   MonotonicTime unread_since_ = kNoDeadline;  // Since when every batch has left input.
   MonotonicTime fenced_at_;                   // Phones' earlier requests must not be delivered.
+  std::size_t batch_size_ = compute_batch_size();
   // These three count the messages of the current batch.
   std::size_t submitted_count_ = 0;
   std::size_t pushed_count_ = 0;

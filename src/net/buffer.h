@@ -27,7 +27,7 @@ inline void append_bytes(Bytes& buffer, ByteView bytes) {
 
 // Empties `buffer`, and frees the capacity that a burst left behind.
 inline void reset_buffer(Bytes& buffer) {
-  constexpr std::size_t kMaxRetainedCapacity = std::size_t{128} << 10;
+  constexpr std::size_t kMaxRetainedCapacity = std::size_t{512} << 10;
   buffer.clear();
   if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
 }

@@ -145,8 +145,8 @@ void GatewayRules::advance_time(MonotonicTime now) {
 }
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                          std::string_view text, const FlowDetails& flow) {
-  ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
+                                          const Message& received, const FlowDetails& flow) {
+  ProxiedMessage proxied(received, endpoint.bytes);
   const Message& message = proxied.get_message();
   Digest endpoint_secret{};
   if (message.is_request() && has_anonymous_sender(message)) {
@@ -173,7 +173,7 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
     editor.add_header(HeaderType::kRegisteredIdentity,
                       {make_registered_identity(message, identity_uri)});
   }
-  if (flow.phone_address && needs_phone_address(text)) {
+  if (flow.phone_address && needs_phone_address(received.text)) {
     editor.add_header(HeaderType::kPhoneAddress, {to_string(*flow.phone_address)});
   }
   if (message.method == "REGISTER") {
@@ -234,8 +234,7 @@ bool GatewayRules::needs_phone_address(std::string_view text) const {
   return is_request && (options_.reports_address_in_all_requests || method == "REGISTER");
 }
 
-DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& frame) {
-  ProxiedMessage proxied(frame);
+DownlinkDecision GatewayRules::route_downlink(const Peer& source, ProxiedMessage& proxied) {
   const Message& message = proxied.get_message();
   const ReturnPath return_path{get_response_destination(source, message.top_via),
                                message.top_via.sent_by.port, worker_index_, cell_};

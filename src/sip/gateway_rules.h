@@ -94,13 +94,21 @@ class GatewayRules {
   // Call it periodically.
   void advance_time(MonotonicTime now);
 
-  // Only `text` is untrusted.
+  // Only `received` is untrusted.
   [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                            std::string_view text, const FlowDetails& flow = {});
+                                            const Message& received, const FlowDetails& flow);
+  [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
+                                            std::string_view text, const FlowDetails& flow = {}) {
+    return route_uplink(endpoint, identity, parse_message(text), flow);
+  }
   // Returns whether route_uplink() would report the phone's address in `text`.
   [[nodiscard]] bool needs_phone_address(std::string_view text) const;
   // The caller has checked that `source` belongs to the core.
-  [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame);
+  [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, ProxiedMessage& proxied);
+  [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame) {
+    ProxiedMessage proxied(frame);
+    return route_downlink(source, proxied);
+  }
 
   // Returns the response, if any, to a message that route_downlink() forwarded.
   static std::optional<UplinkDecision> answer_undelivered_downlink(

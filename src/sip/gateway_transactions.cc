@@ -25,6 +25,12 @@ GatewayTransactions::GatewayTransactions(GatewayTransactionOutput& output)
 void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content,
                                        const std::optional<RecipientCells>& cells) {
   const Message message = parse_message(to_string_view(content));
+  send_message(now, endpoint, message, std::move(content), cells);
+}
+
+void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint,
+                                       const Message& message, Bytes content,
+                                       const std::optional<RecipientCells>& cells) {
   if (!message.is_request()) {
     if (absorb_surplus_response(endpoint, message)) return;
     record_response(now, endpoint, message);

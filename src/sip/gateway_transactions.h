@@ -76,6 +76,13 @@ class GatewayTransactions {
   // Sends a well-formed message on the flow of `endpoint`.
   void send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content,
                     const std::optional<RecipientCells>& cells = {});
+  // `message` is the parsed `content`.
+  void send_message(MonotonicTime now, const EndpointId& endpoint, const Message& message,
+                    Bytes content, const std::optional<RecipientCells>& cells);
+  // Starts to load what receive_request() needs into the cache.
+  void prefetch_request(const TransactionKey& key, IdentityHash identity) {
+    requests_.prefetch_record(key, identity);
+  }
   // As in TransactionSender.
   std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
                                                   std::optional<SendOutcome> outcome,

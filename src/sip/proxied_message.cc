@@ -55,9 +55,9 @@ Bytes make_size_error_response(const Message& response) {
 }
 
 // The result may refer to `canonical_text`.
-Message parse_canonical_message(const Frame& frame, std::optional<std::string>& canonical_text) {
-  Message message = parse_message(frame.text);
-  if (frame.type == FrameType::kOversized && message.status_code >= 200) {
+Message make_canonical_message(FrameType frame_type, Message message,
+                               std::optional<std::string>& canonical_text) {
+  if (frame_type == FrameType::kOversized && message.status_code >= 200) {
     const std::string text(to_string_view(make_size_error_response(message)));
     message = parse_message(text);
     canonical_text = message.is_valid() ? make_canonical_text(message).value_or(text) : text;
@@ -72,7 +72,14 @@ Message parse_canonical_message(const Frame& frame, std::optional<std::string>& 
 
 ProxiedMessage::ProxiedMessage(const Frame& frame, ByteView sender_id)
     : frame_type_(frame.type),
-      message_(parse_canonical_message(frame, canonical_text_)),
+      message_(make_canonical_message(frame.type, parse_message(frame.text), canonical_text_)),
+      editor_(message_) {
+  set_sender_id(sender_id);
+}
+
+ProxiedMessage::ProxiedMessage(const Message& message, ByteView sender_id)
+    : frame_type_(FrameType::kMessage),
+      message_(make_canonical_message(frame_type_, message, canonical_text_)),
       editor_(message_) {
   set_sender_id(sender_id);
 }
@@ -184,12 +191,13 @@ Decision ProxiedMessage::forward_message(std::size_t max_message_size) {
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);
   }
   Bytes edited_text = editor_.apply_edits();
-  const Message edited = parse_message(to_string_view(edited_text));
+  const Message& edited = forwarded_message_ = parse_message(to_string_view(edited_text));
   // The next hop may be a TCP stream that many phones share.
   if (!edited.is_valid() || edited.text.size() != edited_text.size() ||
       edited.body.size() != message_.body.size()) {
     return answer_message(Outcome::kMalformed, kMalformedAfterEdits);
   }
+  is_forwarded_ = true;
   return {Outcome::kForwarded, std::move(edited_text)};
 }
 

@@ -62,6 +62,7 @@ class ProxiedMessage {
  public:
   // Senders that must not be able to match each other's transactions have different `sender_id`s.
   explicit ProxiedMessage(const Frame& frame, ByteView sender_id = {});
+  ProxiedMessage(const Message& message, ByteView sender_id);
   ProxiedMessage(const ProxiedMessage&) = delete;
   ProxiedMessage& operator=(const ProxiedMessage&) = delete;
 
@@ -95,6 +96,10 @@ class ProxiedMessage {
 
   // Refuses the edited text unless it is exactly one well-formed message with the received body.
   Decision forward_message(std::size_t max_message_size = kMaxMessageSize);
+  // Returns the parsed bytes of the decision of forward_message(), or null. They must still exist.
+  [[nodiscard]] const Message* find_forwarded_message() const {
+    return is_forwarded_ ? &forwarded_message_ : nullptr;
+  }
   // The decision has no response if the message is a response or an ACK, or has no Via.
   [[nodiscard]] Decision answer_message(Outcome outcome, Status status,
                                         std::string_view header_lines = {}) const;
@@ -112,6 +117,8 @@ class ProxiedMessage {
   // The branch of this proxy's Via, and the To tag of its responses. A request shares it with its
   // retransmissions, its CANCEL and the ACK of a non-2xx response.
   std::string transaction_hash_;
+  Message forwarded_message_;
+  bool is_forwarded_ = false;
 };
 
 // Returns where the sender of a request with `top_via` receives (RFC 3261 section 18.2.2). That is

@@ -1,5 +1,6 @@
 #include "sip/request_priority.h"
 
+#include "sip/characters.h"
 #include "sip/proxied_message.h"
 #include "sip/transaction_messages.h"
 
@@ -9,13 +10,16 @@ namespace {
 // The numbers and their notations are those that the shipped core routes by default.
 bool is_emergency_uri(std::string_view target) {
   constexpr std::string_view kServicePrefix = "urn:service:sos";
+  static constexpr CharacterSet kFirstCharacters = {"0123456789().-%"};
   const std::string_view user = target.substr(target.find(':') + 1);
-  std::string number = unescape_uri_text(user.substr(0, user.find_first_of("@;")));
+  if (is_equal_ignoring_case(target.substr(0, kServicePrefix.size()), kServicePrefix)) return true;
+  const std::string_view escaped_number = user.substr(0, find_any<'@', ';'>(user));
+  if (escaped_number.empty() || !kFirstCharacters.contains(escaped_number.front())) return false;
+  std::string number = unescape_uri_text(escaped_number);
   std::erase_if(number, [](char character) {
     return std::string_view("().-").find(character) != std::string_view::npos;
   });
-  return is_any_ignoring_case(number, {"112", "911", "999", "000"}) ||
-         is_equal_ignoring_case(target.substr(0, kServicePrefix.size()), kServicePrefix);
+  return is_any_ignoring_case(number, {"112", "911", "999", "000"});
 }
 
 }  // namespace

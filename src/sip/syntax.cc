@@ -80,9 +80,13 @@ std::string_view consume_element(std::string_view& list) {
 }
 
 std::optional<std::uint32_t> parse_decimal(std::string_view text) {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end()) return std::nullopt;
+  if (text.empty()) return std::nullopt;
+  std::uint64_t value = 0;
+  for (const char digit : text) {
+    if (digit < '0' || digit > '9') return std::nullopt;
+    value = 10 * value + (digit - '0');
+    if (value > UINT32_MAX) return std::nullopt;
+  }
   return value;
 }
 
@@ -150,7 +154,7 @@ std::optional<HostPort> parse_host_port(std::string_view text) {
   return host_port;
 }
 
-std::optional<Via> parse_via(std::string_view element) {
+[[gnu::flatten]] std::optional<Via> parse_via(std::string_view element) {
   std::string_view remainder = element;
   if (!is_equal_ignoring_case(consume_token(remainder), "SIP") ||
       !consume_separator(remainder, '/') || consume_token(remainder) != "2.0" ||
@@ -159,7 +163,7 @@ std::optional<Via> parse_via(std::string_view element) {
   }
   const std::string_view transport = consume_token(remainder);
   if (consume_characters(remainder, kWhitespace).empty()) return std::nullopt;
-  const std::size_t sent_by_size = std::min(remainder.find(';'), remainder.size());
+  const std::size_t sent_by_size = find_any<';'>(remainder);
   const auto sent_by = parse_host_port(remainder.substr(0, sent_by_size));
   if (transport.empty() || !sent_by) return std::nullopt;
   const std::string_view parameters = remainder.substr(sent_by_size);

@@ -31,6 +31,12 @@ class TransactionTable {
     return entry == segment.end() ? nullptr : &entry->second;
   }
 
+  // Starts to load what find_record() and add_record() need into the cache.
+  void prefetch_record(const TransactionKey& key, IdentityHash identity) {
+    get_segment(key).prefetch(key);
+    memory_.prefetch_usage(identity);
+  }
+
   // Visits the whole table.
   [[nodiscard]] bool has_matching_record(auto predicate) const {
     return std::ranges::any_of(segments_, [&](const Segment& segment) {

@@ -67,10 +67,12 @@ void EnvelopeBatch::add_message(std::size_t receiver_index, ByteView message) {
   }
   const std::size_t mask_size = compute_mask_size(receiver_count_);
   entry_offsets_.push_back(entries_.size());
-  ByteWriter writer(entries_);
+  ByteArray<kMaskOffset + kMaxWorkerCount / 8> header{};
+  ByteWriter writer(header);
   writer.write_u16(1 + mask_size + message.size());
   writer.write_u8(sender_index_);
   writer.reserve_bytes(mask_size);
+  net::append_bytes(entries_, writer.get_written());
   net::append_bytes(entries_, message);
   add_receiver(entry_offsets_.back());
 }
