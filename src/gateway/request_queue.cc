@@ -14,7 +14,6 @@ namespace sigedge::gateway {
 namespace {
 
 // A batch amortizes its system calls, and what it serves at once is neither copied nor classified.
-constexpr std::size_t kMinBatchSize = 64;
 constexpr std::size_t kMaxBatchSize = 512;
 constexpr Duration kBatchDuration = 5ms;
 // A queued request has left the cache.
@@ -60,7 +59,8 @@ std::uint16_t compute_admission_hash(std::uint64_t key, const sip::Message& requ
 void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& source,
                                        const sip::Frame& frame) {
   if (is_overload_ack(frame.text)) return;
-  if (try_bypass_queue() || frame.type != sip::FrameType::kMessage) {
+  if (try_bypass_queue(now) || frame.type != sip::FrameType::kMessage) {
+    count_admitted_message(frame.text);
     return output_.route_core_frame(source, frame);
   }
 
@@ -73,6 +73,7 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
   // A refused probe would move this gateway's whole load to the others.
   if (priority == MessagePriority::kNormal || request.method == "OPTIONS") {
     if (has_original) forward_copies(*original->second);  // An INVITE precedes its CANCEL.
+    count_admitted_message(frame.text);
     return output_.route_core_frame(source, frame);
   }
   if (has_original) {
@@ -84,14 +85,15 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
     if (Entry* entry = try_push_entry({CoreRequest{source, std::string(frame.text), key}, recipient,
                                        frame.text.size(), now, work_class})) {
       core_requests_by_key_.emplace(key, &std::get<CoreRequest>(entry->request));
-      return;
+      return count_admitted_message(frame.text);
     }
   }
   refuse_core_request(source, request);
 }
 
 void RequestQueue::submit_phone_message(MonotonicTime now, const UplinkMessage& message) {
-  if (try_bypass_queue()) return output_.route_phone_message(message);
+  count_admitted_message(to_string_view(message.content));
+  if (try_bypass_queue(now)) return output_.route_phone_message(message);
   const MessagePriority priority =
       sip::get_message_priority(sip::parse_message(to_string_view(message.content)));
   const IdentityHash identity = hash_identity(message.identity);
@@ -128,25 +130,30 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
     meter_.add_sample(elapsed, static_cast<double>(served_count_) +
                                    kPushCost * static_cast<double>(pushed_count_));
   }
+  if (was_busy_) {
+    batch_size_ = elapsed < kBatchDuration
+                      ? std::min(batch_size_ + kMinBatchSize / 8, kMaxBatchSize)
+                      : std::max(batch_size_ / 2, kMinBatchSize);
+  }
   was_busy_ = !is_empty();
   if (!was_busy_) meter_.count_served(elapsed, served_count_);
   submitted_count_ = pushed_count_ = served_count_ = 0;
-  batch_size_ = compute_batch_size();
-  update_controller(now, has_unread_input);
+  update_controller(now, elapsed, has_unread_input);
 }
 
-std::size_t RequestQueue::compute_batch_size() const {
-  const auto count = kBatchDuration / std::max(meter_.predict_delay(1), 1us);
-  return std::clamp<std::size_t>(count, kMinBatchSize, kMaxBatchSize);
-}
-
-bool RequestQueue::try_bypass_queue() {
-  ++submitted_count_;
-  if (!is_empty() || served_count_ >= batch_size_ || !controller_.get_level().admits_all()) {
+bool RequestQueue::try_bypass_queue(MonotonicTime now) {
+  if (submitted_count_++ == 0) started_at_ = now;
+  const bool has_time = served_count_ < kMinBatchSize ||
+                        (served_count_ < kMaxBatchSize && now - started_at_ < kBatchDuration);
+  if (!is_empty() || !has_time || !controller_.get_level().admits_all()) {
     return false;
   }
   ++served_count_;
   return true;
+}
+
+void RequestQueue::count_admitted_message(std::string_view text) {
+  if (text.starts_with("INVITE ")) calls_.count_invite(meter_.predict_delay(1));
 }
 
 void RequestQueue::refuse_core_request(const sip::Peer& source, const sip::Message& request) {
@@ -214,7 +221,7 @@ void RequestQueue::forward_copies(CoreRequest& request) {
   }
 }
 
-void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
+void RequestQueue::update_controller(MonotonicTime now, Duration elapsed, bool has_unread_input) {
   unread_since_ = has_unread_input ? std::min(unread_since_, now) : kNoDeadline;
   const double utilization = meter_.get_utilization();
   controller_.update_level(
@@ -224,7 +231,8 @@ void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input) {
        .ordinary = meter_.predict_delay(established_.size() + ordinary_.size()),
        .new_calls = meter_.predict_delay(new_call_count_),
        .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size()),
-       .link = link_delay_},
+       .link = link_delay_,
+       .paced_calls = calls_.update_delay(elapsed, controller_.is_overloaded())},
       utilization < kIdleUtilization ? 0 : utilization);
 }
 

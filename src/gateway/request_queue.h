@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "gateway/call_pacer.h"
 #include "gateway/relay.h"
 #include "protocol/overload_controller.h"
 #include "sip/message.h"
@@ -71,22 +72,24 @@ class RequestQueue {
   };
   using Entries = std::deque<Entry>;
 
+  static constexpr std::size_t kMinBatchSize = 64;
+
   // Counts the message. Returns whether it needs no classification, because nothing waits.
-  bool try_bypass_queue();
+  bool try_bypass_queue(MonotonicTime now);
+  void count_admitted_message(std::string_view text);
   void refuse_core_request(const sip::Peer& source, const sip::Message& request);
   // Returns null if `entry` exceeds its identity's share of the memory.
   Entry* try_push_entry(Entry entry);
   void serve_entries(MonotonicTime now, Entries& entries, std::size_t max_served_count);
   void prefetch_entry(const Entry& entry) const;
   void forward_copies(CoreRequest& request);
-  // Returns how many requests a batch has time for.
-  [[nodiscard]] std::size_t compute_batch_size() const;
-  void update_controller(MonotonicTime now, bool has_unread_input);
+  void update_controller(MonotonicTime now, Duration elapsed, bool has_unread_input);
 
   RequestQueueOutput& output_;
   OverloadController controller_;
   WorkClassifier classifier_;
   ServiceTimeMeter meter_;
+  CallPacer calls_;
   // In the order of service.
   Entries established_;  // Only from phones. They cause the core's.
   Entries ordinary_;
@@ -101,7 +104,8 @@ class RequestQueue {
   bool was_busy_ = false;                     // The previous batch left requests.
   MonotonicTime unread_since_ = kNoDeadline;  // Since when every batch has left input.
   MonotonicTime fenced_at_;                   // Phones' earlier requests must not be delivered.
-  std::size_t batch_size_ = compute_batch_size();
+  std::size_t batch_size_ = kMinBatchSize;    // How many queued requests a batch serves.
+  MonotonicTime started_at_;                  // Of the current batch.
   // These three count the messages of the current batch.
   std::size_t submitted_count_ = 0;
   std::size_t pushed_count_ = 0;

@@ -102,9 +102,10 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
       compute_fraction(delays.established, kEstablishedTarget),
       std::min(compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
                compute_fraction(standing_link_delay, kNewCallTarget)),
-      compute_fraction(std::max(delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
-                                standing_link_delay),
-                       kNewCallTarget),
+      compute_fraction(
+          std::max({delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
+                    standing_link_delay, delays.paced_calls}),
+          kNewCallTarget),
       compute_fraction(std::max(standing_excess_delay, standing_link_delay), kExcessTarget)};
   const double weight = elapsed / (elapsed + kMeanTimeConstant);
   for (std::size_t index = 0; index < fractions.size(); ++index) {

@@ -12,6 +12,7 @@ struct QueueDelays {
   Duration new_calls{};    // The part of `ordinary` that new calls cause.
   Duration excess{};       // In its queue, for WorkClass::kExcess.
   Duration link{};         // In the queues of its link, on the way to every peer.
+  Duration paced_calls{};  // In a virtual queue of new calls. No allowance applies to it.
 };
 
 // Measures the time that a busy worker needs for a queued request.

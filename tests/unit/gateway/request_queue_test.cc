@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <map>
 
 #include "proxy/uplink_admission.h"
 #include "sip/request_priority.h"
@@ -19,7 +20,7 @@ constexpr double kCapacityPerS = 1.0s / (kServiceTime + kReadTime);
 constexpr std::size_t kMaxReadCount = 160;  // Of one socket in one batch.
 constexpr Duration kLevelDelay = 5ms;
 
-enum Kind : std::uint8_t { kUplink, kDownlink, kCall, kBye, kHeavyUser, kKindCount };
+enum Kind : std::uint8_t { kUplink, kDownlink, kCall, kBye, kHeavyUser, kPhoneBye, kKindCount };
 using Loads = std::array<double, kKindCount>;  // In units of kCapacityPerS.
 
 struct Outcome {
@@ -65,15 +66,18 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
       }
       via_parameter = fmt::format(";{}={}", sip::kAdmittedParameterName, percent);
     }
-    const std::string_view method = kind == kCall ? "INVITE" : kind == kBye ? "BYE" : "MESSAGE";
+    const bool is_bye = kind == kBye || kind == kPhoneBye;
+    const std::string_view method = kind == kCall ? "INVITE" : is_bye ? "BYE" : "MESSAGE";
     requests_.push_back(
         {kind, now_,
          fmt::format(
              "{0} sip:{1}@a SIP/2.0\r\nVia: SIP/2.0/TCP a;branch=z9hG4bK{2}{3}\r\n"
              "From: <sip:a@a>;tag=1\r\nTo: <sip:b@a>{4}\r\nCall-ID: {2}\r\nCSeq: 1 {0}\r\n\r\n",
              method, kind == kHeavyUser ? 0 : index, index, via_parameter,
-             kind == kBye ? ";tag=2" : "")});
-    if (kind != kUplink) {
+             is_bye ? ";tag=2" : "")});
+    if (kind == kPhoneBye) {
+      trunk_socket_.push_back(index);
+    } else if (kind != kUplink) {
       core_socket_.push_back(index);
     } else if (proxy_.try_admit_fragment(now_, std::to_string(index), {.message_id = {1, index}},
                                          {.priority = MessagePriority::kNewRequest}, 0s)) {
@@ -85,6 +89,9 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
 
   void run_batch() {
     const MonotonicTime earliest_end = now_ + 300us;
+    while (!later_requests_.empty() && later_requests_.begin()->first <= now_) {
+      send_request(later_requests_.extract(later_requests_.begin()).mapped());
+    }
     for (std::size_t count = 0; count < kMaxReadCount && !trunk_socket_.empty(); ++count) {
       const std::size_t index = trunk_socket_.front();
       trunk_socket_.pop_front();
@@ -118,7 +125,10 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
   }
   void serve_request(std::string_view text) {
     const Request& request = find_request(sip::parse_message(text));
-    now_ += kServiceTime;
+    now_ += service_time_;
+    for (const auto& [delay, kind] : call_requests_) {
+      if (request.kind == kCall) later_requests_.emplace(now_ + delay, kind);
+    }
     ++outcome_.goodputs[request.kind];
     Duration& max_delay = outcome_.max_delays[request.kind];
     link_idle_at_ = std::max(link_idle_at_, now_) + link_time_;
@@ -156,9 +166,12 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
   std::deque<Request> requests_;
   std::deque<std::size_t> trunk_socket_;
   std::deque<std::size_t> core_socket_;
-  std::array<std::uint32_t, kKindCount> admitted_percents_{100, 100, 100, 100, 100};
+  std::array<std::uint32_t, kKindCount> admitted_percents_{100, 100, 100, 100, 100, 100};
   std::array<MonotonicTime, kKindCount> admitted_times_;
   Outcome outcome_;
+  Duration service_time_ = kServiceTime;
+  std::vector<std::pair<Duration, Kind>> call_requests_;  // That follow each served kCall.
+  std::multimap<MonotonicTime, Kind> later_requests_;
   Duration link_time_{};  // Of one message.
   MonotonicTime link_idle_at_;
   std::deque<std::pair<MonotonicTime, Duration>> link_queue_;  // Each departure, and its delay.
@@ -262,6 +275,45 @@ TEST_F(RequestQueueTest, RefusesNewCallsFirstAndEstablishedOnesNever) {
   EXPECT_GT(outcome.goodputs[kCall], 0.2);
   EXPECT_EQ(outcome.refused_counts[kBye], 0);
   EXPECT_LT(outcome.max_delays[kBye], 40ms);
+}
+
+class RequestQueueCallTest : public RequestQueueTest, public testing::WithParamInterface<double> {
+ protected:
+  static constexpr double kCallCapacity = 1.0 / 6;
+
+  // Each BYE stands for a message of an established call.
+  RequestQueueCallTest() {
+    call_requests_ = {{100ms, kPhoneBye}, {2s, kPhoneBye}, {2s, kBye}, {4s, kBye}, {4s, kPhoneBye}};
+  }
+  Outcome offer_calls(double load, Duration duration) {
+    return offer_load({0, 0, load * kCallCapacity}, duration);
+  }
+};
+
+TEST_P(RequestQueueCallTest, AdmitsCallsSteadilyAndRecovers) {
+  offer_calls(GetParam(), 20s);
+  for (int second = 0; second < 15; ++second) {
+    const Outcome outcome = offer_calls(GetParam(), 1s);
+    EXPECT_NEAR(outcome.goodputs[kCall] / kCallCapacity, 1, 0.5);
+    EXPECT_LT(outcome.max_delays[kPhoneBye], 700ms);
+  }
+  offer_calls(0.85, 2s);
+  EXPECT_THAT(offer_calls(0.85, 10s).refused_counts, kNoRefusals);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, RequestQueueCallTest, testing::Values(1.2, 2, 3));
+
+TEST_F(RequestQueueCallTest, CallsThatBeginAfterAnotherOverloadAreAdmitted) {
+  offer_load({1, 1}, 8s);
+  offer_load({}, 1s);
+  EXPECT_THAT(offer_calls(0.7, 10s).refused_counts, kNoRefusals);
+}
+
+TEST_F(RequestQueueCallTest, AdmitsAllCallsSoonAfterWorkerBecomesFaster) {
+  offer_calls(3, 20s);
+  service_time_ = kServiceTime / 10;
+  offer_calls(3, 6s);
+  EXPECT_THAT(offer_calls(3, 5s).refused_counts, kNoRefusals);
 }
 
 TEST_F(RequestQueueTest, HeavyUserNeitherDelaysNorExcludesOthers) {
