@@ -47,8 +47,10 @@ void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
   const Duration delay =
       std::min(compute_backoff(Path{}.get_probe_timeout(), 2 * backoff_count_ - 2),
                context.round_period / (context.has_pending_messages ? 4 : 1));
+  // An admission check, which finds a flow that neither cell has, goes before later probes.
+  const int token_count = kTokensForAttempt + (backoff_count_ > 1 ? 1 : 0);
   if ((backoff_count_ != 0 && !context.is_due(probed_at_ + delay)) ||
-      !context.try_spend(Priority::kNeeded, kTokensForAttempt)) {
+      !context.try_spend(Priority::kNeeded, token_count)) {
     return;
   }
   ++backoff_count_;
