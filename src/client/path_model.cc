@@ -79,14 +79,15 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     record_challenge(now, route, *challenge);
     return false;
   }
+  // A reply on a closed path may have crossed a CLOSE. A new round resets only `attempt_count`.
+  const bool is_validated =
+      reply != nullptr && reply->is_path_validated && (path.was_contacted() || path.is_probing);
   if (reply != nullptr) {
     path.is_probing = false;
     path.reply_deadline = kNoDeadline;
     path.reply_age = 0;
     path.challenge_token.reset();
   }
-  // A reply on a closed path may have crossed a CLOSE.
-  const bool is_validated = reply != nullptr && reply->is_path_validated && path.was_contacted();
   if (is_validated) {
     validated_at_ = now;
     path.has_free_answer = true;

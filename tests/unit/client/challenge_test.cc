@@ -15,6 +15,25 @@ class ChallengeTest : public testing::Test, public FakeCluster {
   }
 };
 
+TEST(AddressTokenTest, NewFlowSendsOneDatagramToEachRouteAndAnMtuProbe) {
+  FakeCluster cluster;
+  cluster.has_address_tokens = true;
+  cluster.keepalive_policy.interval = 1h;
+  cluster.connect_phone();
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_status().answering_route_count, 3);
+  EXPECT_EQ(cluster.datagram_count, 4);
+}
+
+TEST(AddressTokenTest, FirstReplyOpensItsRouteAlthoughARoundHasStartedSinceTheKeepalive) {
+  FakeCluster cluster;
+  cluster.has_address_tokens = true;
+  cluster.keepalive_policy.interval = FakeCluster::kRtt;
+  cluster.renew_flow();  // Starts the first handshake.
+  cluster.run_for(cluster.verdict_delay + FakeCluster::kRtt + 1ms);
+  EXPECT_EQ(cluster.get_status().answering_route_count, 2);
+}
+
 TEST_F(ChallengeTest, AnswersTheChallengeOfANewAddressWithAnEmptyBudget) {
   has_ipv4 = false;
   send_message();

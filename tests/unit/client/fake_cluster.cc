@@ -149,11 +149,12 @@ void FakeCluster::start_handshake(const HandshakeRequest& request) {
     } else {
       flow_id_.bytes[0] = ++handshake_count;
       for (Proxy& proxy : proxies) proxy.has_record = true;
-      const FlowGrant grant{.flow_id = flow_id_,
-                            .issued_at = get_cluster_time(),
-                            .expires_at = get_cluster_time() + kMaxFlowLifetime,
-                            .keepalive = keepalive_policy,
-                            .routes = make_route_list(get_ip_version(request.proxy_address))};
+      FlowGrant grant{.flow_id = flow_id_,
+                      .issued_at = get_cluster_time(),
+                      .expires_at = get_cluster_time() + kMaxFlowLifetime,
+                      .keepalive = keepalive_policy,
+                      .routes = make_route_list(get_ip_version(request.proxy_address))};
+      if (has_address_tokens) grant.extension = {.address_token = 1};
       client_.handle_handshake_success(get_time(), grant, {});
     }
     run_timers();
@@ -203,6 +204,8 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
   const auto* response = find_frame<PathResponseFrame>(frames);
   if (response != nullptr && loses_path_responses) return {};
   if (response != nullptr && response->token == token && validates_paths)
+    proxy.validated_path = source;
+  if (find_frame<AddressTokenFrame>(frames) != nullptr && !proxy.validated_path)
     proxy.validated_path = source;
   const bool is_validated = proxy.validated_path == source;
   if (!is_validated && (validates_paths || response == nullptr))

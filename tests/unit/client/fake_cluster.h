@@ -84,6 +84,7 @@ class FakeCluster : private ClientOutput {
   std::size_t admitted_route_count = kRouteCount;
   bool has_capacity = true;
   bool has_planner = true;  // Otherwise the proxies are of release 0.4.0.
+  bool has_address_tokens = false;
   bool is_dual_stack = false;
   KeepalivePolicy keepalive_policy;
   bool is_gateway_acknowledging = true;
