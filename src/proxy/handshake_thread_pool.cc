@@ -12,6 +12,8 @@ namespace {
 constexpr int kHandshakeNiceIncrement = 10;
 // One answers the ClientHello, and one verifies the phone's certificate.
 constexpr std::int64_t kStepsPerHandshake = 2;
+// A step with cold caches takes up to twice as long, so a further thread starts only for a backlog.
+constexpr std::size_t kQueuedStepsPerThread = 16;
 constexpr int kStepTimeSmoothing = 32;
 // Keeps a pause of the process from distorting the mean.
 constexpr Duration kMaxStepTimeSample = 100ms;
@@ -27,23 +29,31 @@ HandshakeThreadPool::~HandshakeThreadPool() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
+    while (!idle_threads_.empty()) wake_thread();
   }
-  state_changed_.notify_all();
   for (std::thread& thread : threads_) thread.join();
 }
 
 void HandshakeThreadPool::submit_step(HandshakePriority priority, std::weak_ptr<void> owner,
                                       net::Task step) {
-  {
-    const std::lock_guard lock(mutex_);
-    auto& queue = queues_[static_cast<std::size_t>(priority)];
-    // This frees at least half of the queue, so its amortized cost is constant.
-    if (queue.size() >= max_queue_length_) {
-      std::erase_if(queue, [](const QueuedStep& queued) { return queued.owner.expired(); });
-    }
-    queue.push_back({net::read_monotonic_time(), std::move(owner), std::move(step)});
+  const std::lock_guard lock(mutex_);
+  auto& queue = queues_[static_cast<std::size_t>(priority)];
+  // This frees at least half of the queue, so its amortized cost is constant.
+  if (queue.size() >= max_queue_length_) {
+    std::erase_if(queue, [](const QueuedStep& queued) { return queued.owner.expired(); });
   }
-  state_changed_.notify_one();
+  queue.push_back({net::read_monotonic_time(), std::move(owner), std::move(step)});
+  std::size_t step_count = 0;
+  for (const auto& steps : queues_) step_count += steps.size();
+  const std::size_t running_count = threads_.size() - idle_threads_.size();
+  if (!idle_threads_.empty() && step_count > running_count * kQueuedStepsPerThread) wake_thread();
+}
+
+// Requires `mutex_`.
+void HandshakeThreadPool::wake_thread() {
+  idle_threads_.back()->is_woken = true;
+  idle_threads_.back()->wakeup.notify_one();
+  idle_threads_.pop_back();
 }
 
 // The queued work predicts the delay before it occurs. The oldest step's age alone would admit ten
@@ -75,7 +85,9 @@ void HandshakeThreadPool::run_steps() {
     auto* const queue = std::find_if(queues_.begin(), queues_.end(),
                                      [](const auto& steps) { return !steps.empty(); });
     if (queue == queues_.end()) {
-      state_changed_.wait(lock);
+      IdleThread self;
+      idle_threads_.push_back(&self);
+      self.wakeup.wait(lock, [&] { return self.is_woken; });
       continue;
     }
     const net::Task task = std::move(queue->front().task);

@@ -36,11 +36,18 @@ class HandshakeThreadPool {
     net::Task task;
   };
 
+  // Blocks until another thread wakes it.
+  struct IdleThread {
+    std::condition_variable wakeup;
+    bool is_woken = false;
+  };
+
   void run_steps();
+  void wake_thread();
 
   std::size_t max_queue_length_;
   mutable std::mutex mutex_;
-  std::condition_variable state_changed_;
+  std::vector<IdleThread*> idle_threads_;         // The last has the warmest caches.
   std::array<std::deque<QueuedStep>, 3> queues_;  // Indexed by HandshakePriority.
   // In wall time, so that it grows when other threads take the CPU.
   Duration mean_step_time_ = 1ms;
