@@ -20,6 +20,7 @@ enum { MAX_STREAM_COUNT = 32, BUFFER_SIZE = 1 << 17 };
 struct stream {
   uint64_t id; /* 0 if the entry is free. */
   socket_t socket;
+  bool is_connected;
   size_t unsent_size;
   char unsent[BUFFER_SIZE];
 };
@@ -79,6 +80,7 @@ static void open_stream(const sigedge_event* event) {
     return;
   }
   stream->id = event->stream_id;
+  stream->is_connected = false;
   stream->unsent_size = 0;
   set_stream_options(stream->socket, event);
   /* select() reports the result. */
@@ -178,7 +180,11 @@ static bool transfer_stream_data(struct stream* stream, bool is_readable, bool i
     if (size <= 0) return false;
     sigedge_session_receive_stream(session, read_time_us(), stream->id, buffer, size);
   }
-  if (is_writable) {
+  if (is_writable && !stream->is_connected) {
+    stream->is_connected = true;
+    sigedge_session_notify_stream_connected(session, read_time_us(), stream->id);
+  }
+  if (is_writable && stream->unsent_size != 0) {
     const int size = send(stream->socket, stream->unsent, stream->unsent_size, MSG_NOSIGNAL);
     if (size < 0) return false;
     stream->unsent_size -= size;
@@ -196,8 +202,9 @@ static void wait_for_input(void) {
     if (udp_sockets[is_ipv6] != INVALID_SOCKET) FD_SET(udp_sockets[is_ipv6], &readable);
   }
   for (struct stream* stream = streams; stream < streams + MAX_STREAM_COUNT; ++stream) {
-    if (stream->id != 0) FD_SET(stream->socket, &readable);
-    if (stream->id != 0 && stream->unsent_size != 0) FD_SET(stream->socket, &writable);
+    if (stream->id == 0) continue;
+    FD_SET(stream->socket, &readable);
+    if (!stream->is_connected || stream->unsent_size != 0) FD_SET(stream->socket, &writable);
   }
   fd_set failed = writable; /* Windows reports a failed connect() here. */
   int64_t timeout_us = sigedge_session_get_deadline(session) - read_time_us();

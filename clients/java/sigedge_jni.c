@@ -162,6 +162,11 @@ SESSION_METHOD(void, provideToken)
                                 token != NULL ? (*env)->GetDirectBufferAddress(env, token) : NULL);
 }
 
+SESSION_METHOD(void, notifyStreamConnected)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jlong stream_id) {
+  sigedge_session_notify_stream_connected(to_session(handle), now, stream_id);
+}
+
 SESSION_METHOD(void, notifyStreamClosed)
 (JNIEnv* env, jclass type, jlong handle, jlong now, jlong stream_id, jobject reason) {
   sigedge_session_notify_stream_closed(to_session(handle), now, stream_id,

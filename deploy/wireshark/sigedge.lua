@@ -9,6 +9,7 @@ local DIRECTION_NAMES = {[UPLINK] = "Uplink", [DOWNLINK] = "Downlink"}
 local CLASS_NAMES = {[0x10] = "Ordinary", [0x12] = "Keepalive", [0x14] = "Path check", [0x16] = "New route"}
 for label = 0x40, 0x7f do CLASS_NAMES[label] = "New request" end
 local DATAGRAM_STREAM = 2
+local REDIRECT = 2 -- In place of a verdict's flag.
 local PURPOSE_NAMES = {[0] = "New flow", [1] = "Renewal", [DATAGRAM_STREAM] = "Datagram stream"}
 local MAGIC = "SGED\1"
 local HEADER_SIZE, TAG_SIZE, MAX_DATAGRAM_SIZE = 37, 16, 1200
@@ -109,6 +110,9 @@ local function dissect_stream_header(buffer, packet, tree, connection)
     subtree:add(fields.purpose, buffer(5, 1))
     subtree:add(fields.flow_id, buffer(6, 16))
     return PREAMBLE_SIZE
+  elseif has_magic(buffer, VERDICT_SIZE) and buffer(5, 1):uint() == REDIRECT then
+    add_subtree(buffer(), packet, tree, "Redirect")
+    return buffer:len()
   elseif has_magic(buffer, VERDICT_SIZE) then
     local subtree = add_subtree(buffer(0, VERDICT_SIZE), packet, tree, "Verdict")
     subtree:add(fields.admitted, buffer(5, 1))

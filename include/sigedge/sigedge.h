@@ -306,6 +306,9 @@ SIGEDGE_API void sigedge_session_receive_datagram(sigedge_session* session, int6
                                                   bool is_ipv6, const void* datagram, size_t size);
 SIGEDGE_API void sigedge_session_receive_stream(sigedge_session* session, int64_t now_us,
                                                 uint64_t stream_id, const void* data, size_t size);
+/* The TCP connection is established. With several regions, the first one decides the phone's. */
+SIGEDGE_API void sigedge_session_notify_stream_connected(sigedge_session* session, int64_t now_us,
+                                                         uint64_t stream_id);
 /* The connection failed or the proxy closed it. SIGEDGE_EVENT_CLOSE_STREAM follows. */
 SIGEDGE_API void sigedge_session_notify_stream_closed(sigedge_session* session, int64_t now_us,
                                                       uint64_t stream_id, const char* reason);

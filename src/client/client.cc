@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "client/flow.h"
+#include "client/home_selector.h"
 #include "protocol/core_node_header.h"
 
 namespace sigedge::client {
@@ -68,6 +69,7 @@ Result<> Client::resume_flow(const DeviceTime& now, const SavedFlow& saved) {
     return make_error("the client has already started to connect");
   }
   current_flow_ = Flow::resume_flow(now, saved, options_, random_, output_, budget_);
+  record_homes(saved.grant);
   if (!current_flow_) return make_error("the saved flow has expired");
   // A RefusalFrame names no sender instance, and can be meant for another process of the flow. A
   // registrar compares message numbers as 32-bit integers.
@@ -78,7 +80,9 @@ Result<> Client::resume_flow(const DeviceTime& now, const SavedFlow& saved) {
 }
 
 std::optional<SavedFlow> Client::save_flow(const DeviceTime& now) const {
-  return current_flow_ ? current_flow_->save_flow(now) : std::nullopt;
+  std::optional<SavedFlow> saved = current_flow_ ? current_flow_->save_flow(now) : std::nullopt;
+  if (saved && homes_) saved->grant.extension = {.homes = homes_->list_homes()};
+  return saved;
 }
 
 Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
@@ -118,6 +122,7 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
   handshake_address_number_ += std::exchange(handshake_failure_count_, 0) + 1;
   failed_addresses_.clear();
   handshake_allowed_at_ = now + kMinHandshakeDelay;
+  record_homes(grant);
   next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_, budget_,
                                       handshake_ip_version_, current_flow_.get());
   next_flow_->send_due_datagrams(now, sender_.get_pending_count() != 0);
@@ -129,6 +134,9 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
   failed_addresses_.push_back(handshake_address_);
+  may_leave_pinned_region_ = false;
+  if (homes_ && handshake_reason_ != HandshakeReason::kAdmissionCheck)
+    homes_->record_failure(/*is_overload=*/retry_after > 0s);
   // Backs off only after every configured address, or 3 of many, has failed.
   const std::size_t backoff_count =
       ++handshake_failure_count_ / std::min<std::size_t>(options_.proxy_addresses.size(), 3);
@@ -150,6 +158,35 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   if (retry_after) record_verdict(now, /*is_admission=*/!is_check);
 }
 
+void Client::handle_handshake_connection(std::size_t index) {
+  if (!homes_ || !homes_->is_racing() || handshake_reason_ == HandshakeReason::kAdmissionCheck)
+    return;
+  homes_->record_connection(index);
+  handshake_address_ = homes_->get_address(index);
+  handshake_ip_version_ = get_ip_version(translate_handshake_address(handshake_address_));
+}
+
+void Client::handle_redirect(MonotonicTime now, HomeList homes) {
+  if (!homes_) homes_ = std::make_unique<HomeSelector>();
+  if (handshake_reason_ == HandshakeReason::kAdmissionCheck ||
+      !homes_->record_redirect(std::move(homes))) {
+    return handle_handshake_failure(now, std::nullopt);
+  }
+  handshake_allowed_at_ = now;
+}
+
+bool Client::handle_registration_challenge(MonotonicTime now, bool will_be_answered) {
+  is_region_pinned_ = true;
+  if (!will_be_answered || !homes_ || homes_->list_homes().size() < 2 || !current_flow_ ||
+      next_flow_ || handshake_allowed_at_ > now || handshake_failure_count_ != 0 ||
+      !current_flow_->is_renewal_near(now)) {
+    return false;
+  }
+  may_leave_pinned_region_ = true;
+  current_flow_->request_renewal();
+  return true;
+}
+
 void Client::handle_admission(MonotonicTime now) {
   handshake_allowed_at_ = now;
   admitted_address_ = handshake_address_;
@@ -159,6 +196,7 @@ void Client::handle_admission(MonotonicTime now) {
 void Client::handle_network_change(MonotonicTime now) {
   // Failures on the previous network do not delay the next handshake.
   reset_handshake_backoff(now);
+  if (homes_) homes_->record_network_change();
   for (Flow* flow : {current_flow_.get(), next_flow_.get()}) {
     if (flow != nullptr) flow->get_paths().record_network_change(now, random_);
   }
@@ -395,16 +433,9 @@ void Client::start_handshake(MonotonicTime now) {
     handshake_allowed_at_ = now;
     return;
   }
-  handshake_address_ = select_handshake_address();
-  HandshakeRequest request{.proxy_address = handshake_address_, .reason = handshake_reason_};
-  // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
-  if (options_.nat64_prefix && (handshake_failure_count_ == 0 || random_.generate_u64() % 4 != 0)) {
-    request.proxy_address = options_.nat64_prefix->translate_address(request.proxy_address);
-  }
+  HandshakeRequest request{.reason = handshake_reason_};
+  select_handshake_destinations(now, request);
   if (request.reason == HandshakeReason::kRenewal) request.preamble = flow->make_preamble(now);
-  // A proxy of release 0.4.0 gives no priority to a renewal with a HomeRequest.
-  if (request.reason != HandshakeReason::kRenewal || flow->has_traffic_classes())
-    request.home_scope = HomeScope::kAnyRegion;
   const RttEstimator rtt = flow != nullptr ? flow->get_routes(now).rtt : RttEstimator{};
   // On a network that has been fast, an outage explains more failed checks than a slow link does.
   const bool is_outage_likely = request.stops_at_verdict() && flow != nullptr &&
@@ -424,6 +455,48 @@ void Client::start_handshake(MonotonicTime now) {
   verdict_deadline_ = now + request.verdict_timeout;
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);
+}
+
+void Client::select_handshake_destinations(MonotonicTime now, HandshakeRequest& request) {
+  Flow* const flow = get_newest_flow();
+  const bool is_renewal = request.reason == HandshakeReason::kRenewal;
+  std::vector<Rival> attempts;
+  if (request.stops_at_verdict()) {
+    request.home_scope = HomeScope::kThisCell;
+  } else if (homes_) {
+    std::vector<SocketAddress> routes;
+    if (is_renewal && flow->is_connected()) {
+      for (const RouteStatus& route : flow->list_routes()) routes.push_back(route.address);
+    }
+    attempts = homes_->start_race(routes, is_region_pinned_ && !may_leave_pinned_region_);
+    request.home_scope = homes_->get_scope();
+  } else if (!is_renewal || flow->has_traffic_classes()) {
+    // A proxy of release 0.4.0 gives no priority to a renewal with a HomeRequest.
+    request.home_scope = HomeScope::kAnyRegion;
+  }
+  // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
+  uses_nat64_ =
+      options_.nat64_prefix && (handshake_failure_count_ == 0 || random_.generate_u64() % 4 != 0);
+  handshake_address_ = attempts.empty() ? select_handshake_address() : attempts.front().address;
+  request.proxy_address = translate_handshake_address(handshake_address_);
+  const Priority priority = flow != nullptr ? Priority::kNeeded : Priority::kPeriodic;
+  for (std::size_t index = 1; index < attempts.size() && budget_.try_spend(now, priority);
+       ++index) {
+    request.rivals.push_back(
+        {translate_handshake_address(attempts[index].address), attempts[index].delay});
+  }
+}
+
+SocketAddress Client::translate_handshake_address(const SocketAddress& address) const {
+  return uses_nat64_ && options_.nat64_prefix ? options_.nat64_prefix->translate_address(address)
+                                              : address;
+}
+
+void Client::record_homes(const FlowGrant& grant) {
+  may_leave_pinned_region_ = false;
+  if (!grant.extension || grant.extension->homes.empty()) return homes_.reset();
+  homes_ = std::make_unique<HomeSelector>();
+  homes_->record_grant(grant.extension->homes);
 }
 
 HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {

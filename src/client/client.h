@@ -15,6 +15,7 @@
 namespace sigedge::client {
 
 class Flow;
+class HomeSelector;
 class RouteTable;
 struct ReceivedFrames;
 
@@ -48,6 +49,10 @@ class Client final : private SenderLink {
   void handle_handshake_success(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret);
   // `retry_after` is the proxy's hint, if it gave one.
   void handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after);
+  // The attempt `index` of the running handshake has won its race.
+  void handle_handshake_connection(std::size_t index);
+  // `homes` must not be empty.
+  void handle_redirect(MonotonicTime now, HomeList homes);
   // The verdict of a request that stops_at_verdict() admitted the phone.
   void handle_admission(MonotonicTime now);
 
@@ -58,6 +63,10 @@ class Client final : private SenderLink {
   void handle_stream_loss(MonotonicTime now, const SocketAddress& address);
   // Obtains a new flow at once, and keeps using the current one until the new one answers.
   void renew_flow(MonotonicTime now);
+  // Call when the registrar has challenged a REGISTER. Only the application can then register the
+  // phone in another region, so later renewals keep the region. If the application is about to
+  // answer and a renewal is near, this starts it, lets it change the region, and returns true.
+  bool handle_registration_challenge(MonotonicTime now, bool will_be_answered);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
@@ -110,6 +119,9 @@ class Client final : private SenderLink {
   void send_due_datagrams(MonotonicTime now);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);
+  void select_handshake_destinations(MonotonicTime now, HandshakeRequest& request);
+  [[nodiscard]] SocketAddress translate_handshake_address(const SocketAddress& address) const;
+  void record_homes(const FlowGrant& grant);
   [[nodiscard]] HandshakeReason select_handshake_reason(MonotonicTime now) const;
   [[nodiscard]] std::vector<SocketAddress> list_handshake_addresses() const;
   SocketAddress select_handshake_address();
@@ -140,6 +152,11 @@ class Client final : private SenderLink {
   SocketAddress handshake_address_;
   HandshakeReason handshake_reason_{};
   IpVersion handshake_ip_version_{};
+  bool uses_nat64_ = false;
+
+  bool is_region_pinned_ = false;
+  bool may_leave_pinned_region_ = false;  // In the running renewal.
+  std::unique_ptr<HomeSelector> homes_;   // Null in a single cell.
 
   // Of the fragments that `sender_` is sending.
   std::optional<GatewayNameFrame> gateway_name_;

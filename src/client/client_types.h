@@ -52,8 +52,16 @@ enum class HandshakeReason : std::uint8_t {
 // A verdict takes two round trips and no public-key work.
 inline constexpr Duration kVerdictTimeout = 3s;
 
+// A further proxy that a handshake connects to, `delay` after its start.
+struct Rival {
+  SocketAddress address;
+  Duration delay{};
+};
+
 struct HandshakeRequest {
   SocketAddress proxy_address;
+  // The handshake uses the first connection to be established. `proxy_address` has index 0.
+  std::vector<Rival> rivals;
   Preamble preamble;
   HandshakeReason reason{};
   Duration verdict_timeout = kVerdictTimeout;
@@ -92,8 +100,8 @@ class ClientOutput {
                              ByteView datagram) = 0;
   // Later UDP datagrams should come from another source port.
   virtual void replace_udp_sockets() {}
-  // Must lead to one call of handle_handshake_success(), handle_handshake_failure() or
-  // handle_admission().
+  // Must lead to one call of handle_handshake_success(), handle_handshake_failure(),
+  // handle_redirect() or handle_admission().
   virtual void start_handshake(const HandshakeRequest& request) = 0;
   // If not, the message is neither delivered nor acknowledged (P5).
   virtual bool can_accept_message(ByteView /*message*/) { return true; }

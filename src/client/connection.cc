@@ -28,7 +28,11 @@ class Connection::State final : public std::enable_shared_from_this<State> {
                      [this](ByteView datagram, IpVersion ip_version) {
                        session_.handle_datagram(start_input(), datagram, ip_version);
                      }),
-        tcp_streams_(loop, {.on_data =
+        tcp_streams_(loop, {.on_open =
+                                [this](StreamId stream_id) {
+                                  session_.handle_stream_open(start_input(), stream_id);
+                                },
+                            .on_data =
                                 [this](StreamId stream_id, ByteView data) {
                                   session_.handle_stream_data(start_input(), stream_id, data);
                                 },

@@ -67,6 +67,10 @@ class Flow final : private PathOutput {
   // Returns whether a proxy has sent a RenewFrame.
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
+  // Returns whether the renewal is due within half of the lifetime that it would leave.
+  [[nodiscard]] bool is_renewal_near(MonotonicTime now) const {
+    return renew_at_ - get_cluster_time(now) < (expires_at_ - renew_at_) / 2;
+  }
   [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
   // Returns whether a proxy holds a resumed flow's first acknowledgements until an answer arrives
   // that is on its way.

@@ -77,10 +77,12 @@ HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress
 Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
     : options_(std::move(options)),
       needs_token_(!options_.stops_at_verdict && !options_.tls_context->has_certificate()),
-      preamble_(preamble) {
-  if (options_.tls_port == 0) unsent_preamble_ = copy_bytes(encode_preamble(preamble));
-  if (options_.tls_port != 0 || (!options_.waits_for_verdict && !options_.stops_at_verdict))
-    start_tls_session();
+      preamble_(preamble) {}
+
+void Handshake::restart(const Preamble& preamble) {
+  preamble_ = preamble;
+  has_sent_preamble_ = has_verdict_ = false;
+  if (options_.tls_port != 0) tls_session_.reset();
 }
 
 void Handshake::set_token(std::string token) {
@@ -98,11 +100,21 @@ std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
 }
 
 Bytes Handshake::take_output() {
-  Bytes output = std::exchange(unsent_preamble_, {});
-  if (tls_session_) {
-    ByteWriter(output).write_bytes(tls_session_->get_output());
+  const auto take_tls_output = [this] {
+    Bytes output = copy_bytes(tls_session_->get_output());
     tls_session_->clear_output();
+    return output;
+  };
+  if (std::exchange(has_sent_preamble_, true)) return tls_session_ ? take_tls_output() : Bytes();
+  if (!tls_session_ &&
+      (options_.tls_port != 0 || (!options_.waits_for_verdict && !options_.stops_at_verdict))) {
+    start_tls_session();
+    client_hello_ = take_tls_output();
   }
+  Bytes output;
+  ByteWriter writer(output);
+  if (options_.tls_port == 0) writer.write_bytes(encode_preamble(preamble_));
+  writer.write_bytes(client_hello_);
   return output;
 }
 
@@ -129,15 +141,18 @@ void Handshake::start_tls_session() {
 
 std::optional<HandshakeResult> Handshake::handle_verdict_input(ByteView input) {
   ByteWriter(first_input_).write_bytes(input);
+  const std::optional<std::size_t> offset =
+      options_.tls_port != 0 ? find_tls_verdict_offset(first_input_) : 0;
+  if (offset > first_input_.size()) return std::nullopt;
   const std::size_t size =
-      options_.tls_port != 0 ? get_tls_refusal_size(first_input_) : Verdict::kSize;
+      offset ? *offset + peek_verdict_size(ByteView(first_input_).subspan(*offset)) : 0;
   if (first_input_.size() < size) return std::nullopt;
   has_verdict_ = true;
   const Bytes bytes = std::exchange(first_input_, {});
 
   std::optional<Verdict> verdict;
-  if (size != 0) {
-    verdict = decode_verdict(ByteView(bytes).first(size).last(Verdict::kSize));
+  if (offset) {
+    verdict = decode_verdict(ByteView(bytes).first(size).subspan(*offset));
   } else if (is_tls_reply(bytes)) {
     verdict = {.is_admitted = true};
   }
@@ -145,6 +160,10 @@ std::optional<HandshakeResult> Handshake::handle_verdict_input(ByteView input) {
     return HandshakeFailure{fmt::format(
         "the server's first bytes are {}, expected a {} verdict",
         encode_hex(ByteView(bytes).first(std::min(bytes.size(), Verdict::kSize))), kAlpnProtocol)};
+  }
+  if (!verdict->homes.empty()) {
+    return HandshakeFailure{.message = "the proxy redirected us to our home cell",
+                            .homes = std::move(verdict->homes)};
   }
   if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
   if (options_.stops_at_verdict) {

@@ -57,6 +57,8 @@ struct HandshakeFailure {
   bool is_credential_error = false;     // Either side rejected the other's credential or identity.
   bool is_denied = false;               // The credential error is the proxy's FlowDenial.
   bool was_admitted = false;            // If not, the proxy has written no record.
+  HomeList homes;                       // If not empty, the proxy has redirected the phone.
+  std::optional<std::size_t> attempt_index;  // Of the connection, from a HandshakeDriver.
 };
 
 // Returns `failure` with a message that names the proxy.
@@ -66,7 +68,7 @@ using HandshakeResult = Result<HandshakeSuccess, HandshakeFailure>;
 
 // Returns false if the phone may still have a TLS alert to send.
 inline bool has_sent_all(const HandshakeResult& result) {
-  return result || result.error().retry_after;
+  return result || result.error().retry_after || !result.error().homes.empty();
 }
 
 // The phone's side of protocol/handshake_messages.h. It performs no I/O. After each call, including
@@ -80,11 +82,16 @@ class Handshake {
   std::optional<HandshakeResult> handle_input(ByteView input);
   Bytes take_output();
 
+  // Starts again for another connection, before the first output or after a redirect. It keeps the
+  // token, and without TLS framing the ClientHello, on which no proxy has done any work.
+  void restart(const Preamble& preamble);
+
   // If so, call set_token() before opening the connection.
   [[nodiscard]] bool needs_token() const { return needs_token_; }
   // The token is sent only to a proxy that has proved its certificate.
   void set_token(std::string token);
 
+  [[nodiscard]] const std::string& get_token() const { return token_; }
   [[nodiscard]] bool has_verdict() const { return has_verdict_; }
   // Counts from the start or from set_token(), and grows when the verdict arrives.
   [[nodiscard]] Duration get_timeout() const;
@@ -102,7 +109,8 @@ class Handshake {
   bool needs_token_;
   std::string token_;
   Preamble preamble_;
-  Bytes unsent_preamble_;
+  bool has_sent_preamble_ = false;
+  Bytes client_hello_;
   Bytes first_input_;  // Until the verdict.
   bool has_verdict_ = false;
   Bytes response_bytes_;

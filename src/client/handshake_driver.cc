@@ -8,32 +8,60 @@ namespace sigedge::client {
 
 HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& proxy_address,
                                  HandshakeOptions options, const Preamble& preamble,
-                                 ResultCallback on_result, EmulatedAccess access)
+                                 ResultCallback on_result, EmulatedAccess access,
+                                 std::vector<Rival> rivals)
     : loop_(loop),
-      proxy_address_(proxy_address),
       on_result_(std::move(on_result)),
       access_(std::move(access)),
       handshake_(std::move(options), preamble),
       timeout_timer_(loop, [this] { finish_handshake(handshake_.make_timeout_failure()); }),
-      delay_timer_(loop, [this] { std::exchange(delayed_step_, {})(); }) {
+      delay_timer_(loop, [this] { std::exchange(delayed_step_, {})(); }),
+      race_timer_(loop, [this] { open_due_streams(); }) {
   timeout_timer_.start_at(started_at_ + handshake_.get_timeout());
-  delay_step(access_.has_connected ? 0 : 3, [this] { open_stream(); });
+  // A real connection opens when the emulated one would be established. Without rivals, that waits
+  // for the first flight too, which then shares a segment with the ACK.
+  std::vector<Rival> attempts = list_attempts(proxy_address, std::move(rivals));
+  const int delay_count = attempts.size() > 1 ? 2 : access_.has_connected ? 0 : 3;
+  for (Rival& attempt : attempts)
+    attempt.delay += delay_count * access_.get_one_way_delay(attempt.address);
+  race_.emplace(started_at_, attempts);
+  streams_.resize(attempts.size());
+  open_due_streams();
 }
 
-void HandshakeDriver::open_stream() {
-  const auto on_data = [this](ByteView data) {
-    handle_data(data);
-    return data.size();
-  };
-  const auto on_close = [this](const Error& reason) {
-    finish_handshake(handshake_.make_failure(reason.message));
-  };
-  stream_.emplace(loop_, proxy_address_,
-                  net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close},
-                  net::TcpStreamOptions{.connect_timeout = timing::kHandshakeTimeout,
-                                        .source_ip = access_.source_ip,
-                                        .delays_acknowledgements = true});
-  send_output();
+void HandshakeDriver::open_due_streams() {
+  while (const auto index = race_->take_due_attempt(net::read_monotonic_time())) {
+    const auto on_connect = [this, index = *index] {
+      if (streams_.size() > 1) finish_race(index);
+      winner_index_ = index;
+    };
+    const auto on_data = [this](ByteView data) {
+      handle_data(data);
+      return data.size();
+    };
+    const auto on_close = [this, index = *index](const Error& reason) {
+      streams_[index].reset();
+      if (!race_->record_failure(index)) finish_handshake(handshake_.make_failure(reason.message));
+    };
+    streams_[*index] = std::make_unique<net::TcpStream>(
+        loop_, race_->get_address(*index),
+        net::TcpStreamCallbacks{.on_connect = on_connect, .on_data = on_data, .on_close = on_close},
+        net::TcpStreamOptions{.connect_timeout = timing::kHandshakeTimeout,
+                              .source_ip = access_.source_ip,
+                              .delays_acknowledgements = true});
+    if (streams_.size() == 1) streams_[0]->write(handshake_.take_output());
+    set_waiting(true);
+  }
+  race_timer_.start_at(race_->get_next_deadline());
+}
+
+void HandshakeDriver::finish_race(std::size_t winner_index) {
+  winner_index_ = winner_index;
+  race_timer_.cancel();
+  for (const std::size_t index : race_->end_race(winner_index)) {
+    std::exchange(streams_[index], nullptr)->reset_on_destruction();
+  }
+  delay_step(1, [this] { send_output(); });
 }
 
 void HandshakeDriver::handle_data(ByteView data) {
@@ -44,18 +72,27 @@ void HandshakeDriver::handle_data(ByteView data) {
 }
 
 void HandshakeDriver::send_output() {
-  if (const Bytes output = handshake_.take_output(); !output.empty()) stream_->write(output);
+  if (const Bytes output = handshake_.take_output(); !output.empty())
+    streams_[*winner_index_]->write(output);
   set_waiting(true);
 }
 
 void HandshakeDriver::finish_handshake(HandshakeResult result) {
-  if (stream_ && has_sent_all(result)) stream_->reset_on_destruction();
-  if (const Bytes alert = handshake_.take_output(); stream_ && !alert.empty()) {
-    send(stream_->release_socket().get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+  if (net::TcpStream* const stream = winner_index_ ? streams_[*winner_index_].get() : nullptr) {
+    if (has_sent_all(result)) {
+      stream->reset_on_destruction();
+    } else if (const Bytes alert = handshake_.take_output(); !alert.empty()) {
+      send(stream->release_socket().get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+    }
   }
-  stream_.reset();
+  streams_.clear();
+  race_timer_.cancel();
   timeout_timer_.cancel();
-  if (!result) result = add_proxy_address(result.error(), proxy_address_);
+  if (!result) {
+    HandshakeFailure failure = add_proxy_address(result.error(), get_proxy_address());
+    failure.attempt_index = winner_index_;
+    result = std::move(failure);
+  }
   // The callback may destroy this driver.
   delay_step(
       1, [on_result = std::move(on_result_), result = std::move(result)] { on_result(result); });
@@ -63,9 +100,10 @@ void HandshakeDriver::finish_handshake(HandshakeResult result) {
 
 void HandshakeDriver::delay_step(int delay_count, net::Task step) {
   set_waiting(false);
-  if (delay_count * access_.one_way_delay == 0s) return step();
+  const Duration delay = delay_count * access_.get_one_way_delay(get_proxy_address());
+  if (delay == 0s) return step();
   delayed_step_ = std::move(step);
-  delay_timer_.start_after(delay_count * access_.one_way_delay);
+  delay_timer_.start_after(delay);
 }
 
 void HandshakeDriver::set_waiting(bool waits_for_proxy) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "client/connection_race.h"
 #include "client/handshake.h"
 #include "net/tcp.h"
 
@@ -10,7 +11,8 @@ namespace sigedge::client {
 // The access network that a HandshakeDriver emulates.
 struct EmulatedAccess {
   std::optional<IpAddress> source_ip;
-  Duration one_way_delay{};
+  std::function<Duration(const SocketAddress& proxy_address)> get_one_way_delay =
+      [](const SocketAddress&) { return Duration(); };
   bool has_connected =
       false;  // The delays of the SYN, its answer and the first flight have passed.
   // Optional. Invoked whenever the handshake starts or stops waiting for the proxy.
@@ -25,19 +27,22 @@ class HandshakeDriver {
   // Invokes `on_result` once, after closing the socket.
   HandshakeDriver(net::EventLoop& loop, const SocketAddress& proxy_address,
                   HandshakeOptions options, const Preamble& preamble, ResultCallback on_result,
-                  EmulatedAccess access = {});
+                  EmulatedAccess access = {}, std::vector<Rival> rivals = {});
 
  private:
-  void open_stream();
+  void open_due_streams();
+  void finish_race(std::size_t winner_index);
   void handle_data(ByteView data);
   void send_output();
   void finish_handshake(HandshakeResult result);
   // Runs `step` after that many one-way delays.
   void delay_step(int delay_count, net::Task step);
+  [[nodiscard]] const SocketAddress& get_proxy_address() const {
+    return race_->get_address(winner_index_.value_or(0));
+  }
   void set_waiting(bool waits_for_proxy);
 
   net::EventLoop& loop_;
-  SocketAddress proxy_address_;
   ResultCallback on_result_;
   EmulatedAccess access_;
   bool waits_for_proxy_ = false;
@@ -46,7 +51,10 @@ class HandshakeDriver {
   net::Timer timeout_timer_;
   net::Task delayed_step_;
   net::Timer delay_timer_;
-  std::optional<net::TcpStream> stream_;
+  std::optional<ConnectionRace> race_;
+  std::optional<std::size_t> winner_index_;
+  net::Timer race_timer_;
+  std::vector<std::unique_ptr<net::TcpStream>> streams_;  // By attempt. Null unless it is open.
 };
 
 }  // namespace sigedge::client

@@ -18,6 +18,10 @@ namespace {
 constexpr Duration kMinSuspendTime = 5s;
 // An application may resend a message when it fails. Without a delay, its events would never end.
 constexpr Duration kUnsentMessageDelay = 100ms;
+// For a driver that reports no established connection, a race ends after this.
+constexpr Duration kUnobservedRaceTime = 500ms;
+// Covers a renewal with a redirect, and is far below the 32 s of a SIP transaction.
+constexpr Duration kMaxChallengeDelay = 4s;
 
 auto get_reported_fields(const ClientStatus& status) {
   return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
@@ -29,6 +33,11 @@ std::optional<std::uint64_t> make_ordering_key(const sip::Message& message) {
   if (!message.is_valid() || !message.is_request() || sip::get_to_tag(message).empty())
     return std::nullopt;
   return std::hash<std::string_view>()(message.get_value(sip::HeaderType::kCallId));
+}
+
+bool is_registration_challenge(const sip::Message& message) {
+  return message.is_valid() && !message.is_request() && message.cseq_method == "REGISTER" &&
+         (message.status_code == 401 || message.status_code == 407);
 }
 
 }  // namespace
@@ -105,9 +114,21 @@ void Session::handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip
   if (!is_asleep_) receive_datagram(datagram, {Transport::kUdp, ip_version});
 }
 
+void Session::handle_stream_open(MonotonicTime now, StreamId stream_id) {
+  now_ = now;
+  is_stream_open_reported_ = true;
+  const std::optional<std::size_t> index = find_attempt(stream_id);
+  if (!index) return;
+  client_->handle_handshake_connection(*index);
+  if (!handshake_->attempt_index) finish_race(*index);
+}
+
 void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView data) {
   now_ = now;
-  if (handshake_ && handshake_->stream_id == stream_id) return advance_handshake(data);
+  if (const auto index = find_attempt(stream_id); index && index == handshake_->attempt_index) {
+    client_->handle_handshake_connection(*index);
+    return advance_handshake(data);
+  }
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end()) return;
   DatagramStream& stream = entry->second;
@@ -122,7 +143,9 @@ void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView
 
 void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::string_view reason) {
   now_ = now;
-  if (handshake_ && handshake_->stream_id == stream_id) {
+  if (const std::optional<std::size_t> index = find_attempt(stream_id)) {
+    driver_events_.emplace_back(CloseStream{stream_id});
+    if (handshake_->race->record_failure(*index)) return;
     return finish_handshake(handshake_->state.make_failure(reason));
   }
   const auto stream = streams_.extract(stream_id);
@@ -143,6 +166,8 @@ void Session::handle_timeout(MonotonicTime now) {
   const bool was_suspended = now - kMinSuspendTime > std::max(get_next_deadline(), now_);
   now_ = now;
   if (get_handshake_deadline() <= now) finish_handshake(handshake_->state.make_timeout_failure());
+  if (get_race_deadline() <= now) advance_race();
+  if (challenge_deadline_ <= now) release_challenges();
   close_streams_unused_since(now - get_stream_idle_timeout());
   if (expiry_report_deadline_ <= now) {
     expiry_report_deadline_ = kNoDeadline;
@@ -180,7 +205,8 @@ MonotonicTime Session::get_next_deadline() const {
   MonotonicTime deadline =
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
                 request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
-                registration_renewer_.get_next_deadline(), new_prefix_deadline_});
+                registration_renewer_.get_next_deadline(), new_prefix_deadline_,
+                get_race_deadline(), challenge_deadline_});
   if (!unsent_messages_.empty()) deadline = std::min(deadline, unsent_messages_.front().first);
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
@@ -245,7 +271,7 @@ Result<> Session::set_credentials(MonotonicTime now,
 
 void Session::complete_signature(MonotonicTime now, std::uint64_t request_id, ByteView signature) {
   now_ = now;
-  if (!handshake_ || handshake_->stream_id != request_id || !handshake_->signing_task) return;
+  if (!handshake_ || handshake_->get_stream_id() != request_id || !handshake_->signing_task) return;
   std::exchange(handshake_->signing_task, nullptr)
       ->resume_step(signature.empty() ? std::nullopt : std::optional(copy_bytes(signature)));
   apply_handshake_output();
@@ -257,7 +283,7 @@ void Session::provide_token(MonotonicTime now, const Result<std::string>& text) 
   const Result<std::string> token = text ? parse_token(*text) : text;
   if (!token) return finish_handshake(handshake_->state.make_failure(token.error().message));
   handshake_->state.set_token(*token);
-  open_handshake_stream();
+  start_race();
 }
 
 void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
@@ -316,25 +342,55 @@ void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
   options.verdict_timeout = request.verdict_timeout;
   options.stops_at_verdict = request.stops_at_verdict();
-  handshake_.emplace(RunningHandshake{
-      ++last_stream_id_, request, now_,
-      Handshake(std::move(options),
-                request.make_preamble(make_endpoint_id(identity_, handshake_options_.instance))),
-      handshake_options_.tls_context->get_certificate_info().serial,
-      handshake_options_.signs_asynchronously});
-  if (!handshake_->state.needs_token()) return open_handshake_stream();
+  std::optional<Handshake> redirected = std::exchange(redirected_handshake_, std::nullopt);
+  if (!redirected || request.stops_at_verdict())
+    redirected.emplace(std::move(options), request.preamble);
+  handshake_.emplace(RunningHandshake{request, now_, *std::move(redirected),
+                                      handshake_options_.tls_context->get_certificate_info().serial,
+                                      handshake_options_.signs_asynchronously});
+  if (!handshake_->state.needs_token()) return start_race();
   application_events_.emplace_back(
       TokenRequested{last_handshake_failure_ && last_handshake_failure_->is_credential_error});
 }
 
-void Session::open_handshake_stream() {
-  handshake_->started_at = now_;
+void Session::start_race() {
+  RunningHandshake& running = *handshake_;
+  const std::string identity =
+      identity_.empty() ? guess_token_identity(running.state.get_token()) : identity_;
+  running.state.restart(
+      running.request.make_preamble(make_endpoint_id(identity, handshake_options_.instance)));
+  running.started_at = now_;
+  running.race.emplace(now_, list_attempts(running.request.proxy_address, running.request.rivals));
+  running.first_stream_id = last_stream_id_ + 1;
+  last_stream_id_ += running.race->get_attempt_count();
+  advance_race();
+}
+
+void Session::advance_race() {
+  RunningHandshake& running = *handshake_;
   const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
-  driver_events_.emplace_back(
-      OpenStream{handshake_->stream_id,
-                 get_stream_destination(handshake_options_, handshake_->request.proxy_address),
-                 suspects_mtu ? kSafeSegmentSize : 0, timing::kHandshakeTimeout});
-  write_stream(handshake_->stream_id, handshake_->state.take_output());
+  while (const std::optional<std::size_t> index = running.race->take_due_attempt(now_)) {
+    driver_events_.emplace_back(
+        OpenStream{running.first_stream_id + *index,
+                   get_stream_destination(handshake_options_, running.race->get_address(*index)),
+                   suspects_mtu ? kSafeSegmentSize : 0, timing::kHandshakeTimeout});
+  }
+  if (running.race->get_attempt_count() == 1 || get_race_deadline() <= now_)
+    finish_race(*running.race->find_open_attempt());
+}
+
+void Session::finish_race(std::size_t winner_index) {
+  RunningHandshake& running = *handshake_;
+  running.attempt_index = winner_index;
+  write_stream(running.get_stream_id(), running.state.take_output());
+  for (const std::size_t index : running.race->end_race(winner_index))
+    driver_events_.emplace_back(CloseStream{running.first_stream_id + index, /*may_reset=*/true});
+}
+
+void Session::close_handshake_streams(bool may_reset) {
+  if (!handshake_->race) return;
+  for (const std::size_t index : handshake_->race->end_race(std::nullopt))
+    driver_events_.emplace_back(CloseStream{handshake_->first_stream_id + index, may_reset});
 }
 
 void Session::deliver_message(ByteView content) {
@@ -368,14 +424,33 @@ void Session::record_grant(const FlowGrant& grant, ClusterTime cluster_time) {
 
 void Session::deliver_isolated_message(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
-  if (!registration_renewer_.receive_message(now_, parsed)) return;
+  const bool is_for_application = registration_renewer_.receive_message(now_, parsed);
+  handle_registration_challenge(parsed, is_for_application);
+  if (!is_for_application) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
   counters_.requests = request_filter_.get_statistics();
   if (is_delivered && ringing_monitor_.receive_message(now_, parsed)) {
-    application_events_.emplace_back(MessageReceived{std::move(message)});
+    if (challenge_deadline_ != kNoDeadline && is_registration_challenge(parsed)) {
+      held_challenges_.push_back(std::move(message));
+    } else {
+      application_events_.emplace_back(MessageReceived{std::move(message)});
+    }
   }
   if (!response.empty()) internal_messages_.push_back(std::move(response));
+}
+
+void Session::handle_registration_challenge(const sip::Message& response, bool is_for_application) {
+  if (is_registration_challenge(response) &&
+      client_->handle_registration_challenge(now_, is_for_application)) {
+    challenge_deadline_ = now_ + kMaxChallengeDelay;
+  }
+}
+
+void Session::release_challenges() {
+  challenge_deadline_ = kNoDeadline;
+  for (Bytes& challenge : std::exchange(held_challenges_, {}))
+    application_events_.emplace_back(MessageReceived{std::move(challenge)});
 }
 
 void Session::complete_send(std::uint64_t message_number, SendOutcome outcome) {
@@ -429,8 +504,9 @@ void Session::close_streams_unused_since(MonotonicTime time) {
 }
 
 void Session::cancel_handshake(MonotonicTime now) {
+  redirected_handshake_.reset();
   if (!handshake_) return;
-  driver_events_.emplace_back(CloseStream{handshake_->stream_id});
+  close_handshake_streams(/*may_reset=*/false);
   handshake_.reset();
   client_->handle_handshake_failure(now, std::nullopt);
 }
@@ -447,7 +523,8 @@ void Session::advance_handshake(ByteView input) {
   if (!running.signs_asynchronously) {
     step();
   } else if (auto task = std::make_unique<net::SigningTask>(step); task->get_digest()) {
-    application_events_.emplace_back(SignatureRequested{running.stream_id, *task->get_digest()});
+    application_events_.emplace_back(
+        SignatureRequested{running.get_stream_id(), *task->get_digest()});
     running.signing_task = std::move(task);
     return;
   }
@@ -456,7 +533,7 @@ void Session::advance_handshake(ByteView input) {
 
 void Session::apply_handshake_output() {
   const std::optional<HandshakeResult> result = std::move(handshake_->result);
-  write_stream(handshake_->stream_id, handshake_->state.take_output());
+  write_stream(handshake_->get_stream_id(), handshake_->state.take_output());
   if (result) finish_handshake(*result);
 }
 
@@ -471,8 +548,15 @@ void Session::finish_handshake(HandshakeResult result) {
   }
   const HandshakeRequest request = handshake_->request;
   if (result) certificate_serial_ = handshake_->certificate_serial;
-  driver_events_.emplace_back(CloseStream{handshake_->stream_id, has_sent_all(result)});
+  const SocketAddress address =
+      handshake_->race ? handshake_->race->get_address(handshake_->attempt_index.value_or(0))
+                       : request.proxy_address;
+  close_handshake_streams(has_sent_all(result));
+  const bool is_redirect = !result && !result.error().homes.empty();
+  if (is_redirect && request.home_scope < HomeScope::kThisCell)
+    redirected_handshake_.emplace(std::move(handshake_->state));
   handshake_.reset();
+  if (is_redirect) return client_->handle_redirect(now_, result.error().homes);
   if (result) {
     ++counters_.established_handshakes;
     last_handshake_failure_.reset();
@@ -486,8 +570,9 @@ void Session::finish_handshake(HandshakeResult result) {
   if (request.stops_at_verdict() && result.error().was_admitted) {
     return client_->handle_admission(now_);
   }
-  const HandshakeFailure failure = add_proxy_address(
-      result.error(), get_stream_destination(handshake_options_, request.proxy_address));
+  const HandshakeFailure failure =
+      add_proxy_address(result.error(), get_stream_destination(handshake_options_, address));
+  release_challenges();
   ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);
   // A revoked flow can expire before its silence shows that it is lost.
   if (failure.is_credential_error) registration_renewer_.record_flow_loss();
@@ -501,6 +586,7 @@ void Session::update_status() {
   const ClientStatus status = get_status();
   if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
   if (status.connectivity == Connectivity::kConnected) update_registration_flow(status);
+  if (status.flow_id != reported_status_.flow_id) release_challenges();
   reported_status_ = status;
   if (status.connectivity == Connectivity::kInterrupted)
     driver_events_.emplace_back(ResolveNames{});
@@ -528,6 +614,20 @@ void Session::recover_bindings() {
 
 Duration Session::get_stream_idle_timeout() const {
   return compute_stream_idle_timeout(reported_status_.transport, keepalive_interval_);
+}
+
+MonotonicTime Session::get_race_deadline() const {
+  if (!handshake_ || !handshake_->race || handshake_->attempt_index) return kNoDeadline;
+  const MonotonicTime deadline = handshake_->race->get_next_deadline();
+  return deadline != kNoDeadline || is_stream_open_reported_
+             ? deadline
+             : handshake_->started_at + kUnobservedRaceTime;
+}
+
+std::optional<std::size_t> Session::find_attempt(StreamId stream_id) const {
+  if (!handshake_ || !handshake_->race) return std::nullopt;
+  const std::size_t index = stream_id - handshake_->first_stream_id;
+  return handshake_->race->is_open(index) ? std::optional(index) : std::nullopt;
 }
 
 MonotonicTime Session::get_handshake_deadline() const {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "client/connection_race.h"
 #include "client/session_events.h"
 #include "client/stream_codec.h"
 #include "net/signing_task.h"
@@ -58,7 +59,9 @@ class Session final : private ClientOutput {
   void set_receive_paused(bool is_paused) { is_receive_paused_ = is_paused; }
 
   void handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version);
-  // Both ignore a stream that the Session has closed.
+  // These three ignore a stream that the Session has closed. Without calls of the first, it cannot
+  // tell which region is nearest.
+  void handle_stream_open(MonotonicTime now, StreamId stream_id);
   void handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView data);
   void handle_stream_close(MonotonicTime now, StreamId stream_id, std::string_view reason);
   // The driver could not send a datagram.
@@ -113,12 +116,18 @@ class Session final : private ClientOutput {
 
  private:
   struct RunningHandshake {
-    StreamId stream_id;
+    [[nodiscard]] StreamId get_stream_id() const {
+      return first_stream_id + attempt_index.value_or(0);
+    }
+
     HandshakeRequest request;
     MonotonicTime started_at;
     Handshake state;
     std::string certificate_serial;
     bool signs_asynchronously = false;
+    std::optional<ConnectionRace> race;        // Once it has any token.
+    StreamId first_stream_id = 0;              // The attempts have successive ones.
+    std::optional<std::size_t> attempt_index;  // Of the winner.
     std::optional<HandshakeResult> result;
     std::unique_ptr<net::SigningTask> signing_task;  // While suspended. It uses the other members.
   };
@@ -150,7 +159,14 @@ class Session final : private ClientOutput {
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void write_stream(StreamId stream_id, Bytes data);
   void close_streams_unused_since(MonotonicTime time);
-  void open_handshake_stream();
+  void start_race();
+  void advance_race();
+  void finish_race(std::size_t winner_index);
+  void close_handshake_streams(bool may_reset);
+  void handle_registration_challenge(const sip::Message& response, bool is_for_application);
+  void release_challenges();
+  [[nodiscard]] std::optional<std::size_t> find_attempt(StreamId stream_id) const;
+  [[nodiscard]] MonotonicTime get_race_deadline() const;
   void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
   void apply_handshake_output();
@@ -191,6 +207,11 @@ class Session final : private ClientOutput {
 
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;
+  std::optional<Handshake> redirected_handshake_;  // The next one continues it.
+  bool is_stream_open_reported_ = false;
+  // The application's answer to these must go through the flow that is being renewed.
+  std::vector<Bytes> held_challenges_;
+  MonotonicTime challenge_deadline_ = kNoDeadline;
   std::map<StreamId, DatagramStream> streams_;
   // For some time after it, a connection attempt that fails is repeated.
   MonotonicTime new_prefix_deadline_ = kNoDeadline;  // When to act on a new NAT64 prefix.

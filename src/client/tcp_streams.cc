@@ -15,8 +15,6 @@ Result<net::FileDescriptor> start_connection(const OpenStream& event) {
   net::FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket) {
     net::set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-    // Acknowledgements, including that of the SYN, share a segment with the next data.
-    net::set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
     net::set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, event.max_segment_size);
     net::set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, event.stall_timeout / 1ms);
     const net::SystemAddress address = net::to_system_address(event.destination, family);
@@ -40,10 +38,13 @@ Result<> TcpStreams::open_stream(const OpenStream& event) {
     return data.size();
   };
   streams_[event.stream_id].connection.emplace(
-      loop_, *std::move(socket),
-      net::TcpStreamCallbacks{.on_data = on_data,
+      loop_, event.destination, *std::move(socket),
+      net::TcpStreamCallbacks{.on_connect = std::bind_front(callbacks_.on_open, event.stream_id),
+                              .on_data = on_data,
                               .on_close = std::bind_front(callbacks_.on_close, event.stream_id)},
-      net::TcpStreamOptions{.max_queued_bytes = kMaxStreamQueueSize});
+      net::TcpStreamOptions{.max_queued_bytes = kMaxStreamQueueSize,
+                            .connect_timeout = event.stall_timeout,
+                            .delays_acknowledgements = true});
   return {};
 }
 

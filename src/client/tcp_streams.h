@@ -11,8 +11,9 @@ namespace sigedge::client {
 // Performs a Session's stream events on sockets.
 class TcpStreams {
  public:
-  // Neither may call or destroy the TcpStreams.
+  // None may call or destroy the TcpStreams.
   struct Callbacks {
+    std::function<void(StreamId)> on_open;
     std::function<void(StreamId, ByteView data)> on_data;
     std::function<void(StreamId, const Error& reason)> on_close;
   };

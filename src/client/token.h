@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <string>
 
@@ -23,6 +25,20 @@ inline Result<std::string> parse_token(std::string_view text) {
         "line breaks"};
   }
   return std::string(text);
+}
+
+// Returns the claim `sub` of a result of parse_token(), unverified and with any JSON escapes. It
+// only serves to guess the phone's home until a grant has the identity.
+inline std::string guess_token_identity(std::string_view token) {
+  const std::size_t start = token.find('.') + 1;
+  std::string claims;
+  absl::WebSafeBase64Unescape(std::string(token.substr(start, token.rfind('.') - start)), &claims);
+  std::erase_if(claims, [](unsigned char character) { return character <= ' '; });
+  constexpr std::string_view kPrefix = R"("sub":")";
+  const std::size_t offset = claims.find(kPrefix);
+  if (offset == std::string::npos) return {};
+  claims.erase(0, offset + kPrefix.size());
+  return claims.substr(0, claims.find('"'));
 }
 
 }  // namespace sigedge::client

@@ -252,11 +252,17 @@ TcpStream::TcpStream(EventLoop& loop, FileDescriptor socket, TcpStreamCallbacks 
 
 TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
                      TcpStreamCallbacks callbacks, const TcpStreamOptions& options)
+    : TcpStream(loop, remote_address,
+                connect_tcp_socket(remote_address, options.source_ip,
+                                   {.max_segment_size = options.max_segment_size}),
+                std::move(callbacks), options) {}
+
+TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
+                     Result<FileDescriptor> socket, TcpStreamCallbacks callbacks,
+                     const TcpStreamOptions& options)
     : state_(std::make_shared<State>(loop, std::move(callbacks), options)) {
   state_->phase = State::Phase::kConnecting;
   state_->remote_address = remote_address;
-  Result<FileDescriptor> socket = connect_tcp_socket(
-      remote_address, options.source_ip, {.max_segment_size = options.max_segment_size});
   if (!socket) {
     state_->schedule_connect_failure(loop, {}, socket.error());
     return;

@@ -81,6 +81,9 @@ class TcpStream {
   // Connects to `remote_address`. Writes are queued meanwhile, and on_close reports any failure.
   TcpStream(EventLoop& loop, const SocketAddress& remote_address, TcpStreamCallbacks callbacks,
             const TcpStreamOptions& options = {});
+  // The same with a `socket` whose connection has been started, or the error of that.
+  TcpStream(EventLoop& loop, const SocketAddress& remote_address, Result<FileDescriptor> socket,
+            TcpStreamCallbacks callbacks, const TcpStreamOptions& options = {});
   TcpStream(const TcpStream&) = delete;
   TcpStream& operator=(const TcpStream&) = delete;
   ~TcpStream();

@@ -11,6 +11,10 @@ constexpr ByteArray<5> kStreamPrefix = {'S', 'G', 'E', 'D', kProtocolVersion};
 
 enum class ResponseType : std::uint8_t { kGrant = 0, kRetry = 1, kDenial = 2, kExtendedGrant = 3 };
 
+// In place of a verdict's flag. The size of the list then replaces the retry time.
+constexpr std::uint8_t kRedirectType = 2;
+constexpr std::size_t kMaxHomeListSize = 512;
+
 // A HomeRequest shares the time field of a preamble, which a proxy of release 0.4.0 accepts with
 // any value below 2^62.
 constexpr std::uint64_t kHomeRequestFlag = std::uint64_t{1} << 61;
@@ -52,8 +56,40 @@ std::string read_optional_text(ByteReader& reader, std::size_t max_size) {
   return std::string(to_string_view(reader.read_bytes(size)));
 }
 
+void write_homes(ByteWriter& writer, const HomeList& homes) {
+  writer.write_u8(homes.size());
+  for (const Home& home : homes) {
+    writer.write_u32(home.region_id);
+    writer.write_u8(home.addresses.size());
+    for (const SocketAddress& address : home.addresses) {
+      writer.write_bytes(address.ip.bytes);
+      writer.write_u16(address.port);
+    }
+  }
+}
+
+HomeList read_homes(ByteReader& reader) {
+  const auto read_count = [&](std::size_t min_count, std::size_t max_count) -> std::size_t {
+    const std::size_t count = reader.read_u8();
+    if (count >= min_count && count <= max_count) return count;
+    reader.set_failed();
+    return 0;
+  };
+  HomeList homes(read_count(0, kMaxRegionCount));
+  for (Home& home : homes) {
+    home.region_id = reader.read_u32();
+    home.addresses.resize(read_count(1, Home::kMaxAddressCount));
+    for (SocketAddress& address : home.addresses)
+      address = {{reader.read_array<16>()}, reader.read_u16()};
+  }
+  return homes;
+}
+
 void write_grant(ByteWriter& writer, const FlowGrant& grant) {
-  if (grant.extension) writer.write_u64(grant.extension->address_token);
+  if (grant.extension) {
+    writer.write_u64(grant.extension->address_token);
+    write_homes(writer, grant.extension->homes);
+  }
   writer.write_bytes(grant.flow_id.bytes);
   writer.write_time(grant.issued_at);
   writer.write_time(grant.expires_at);
@@ -114,17 +150,39 @@ std::optional<Preamble> decode_preamble(ByteView bytes) {
   return finish_decoding(reader, preamble);
 }
 
-ByteArray<Verdict::kSize> encode_verdict(const Verdict& verdict) {
-  ByteArray<Verdict::kSize> bytes;
+Bytes encode_verdict(const Verdict& verdict) {
+  Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_bytes(kStreamPrefix);
-  write_flag(writer, verdict.is_admitted);
-  write_milliseconds(writer, verdict.retry_after);
+  if (verdict.homes.empty()) {
+    write_flag(writer, verdict.is_admitted);
+    write_milliseconds(writer, verdict.retry_after);
+    return bytes;
+  }
+  Bytes list;
+  ByteWriter list_writer(list);
+  write_homes(list_writer, verdict.homes);
+  writer.write_u8(kRedirectType);
+  writer.write_u32(list.size());
+  writer.write_bytes(list);
   return bytes;
+}
+
+std::size_t peek_verdict_size(ByteView bytes) {
+  ByteReader reader(bytes);
+  read_stream_prefix(reader);
+  const std::size_t list_size = reader.read_u8() == kRedirectType ? reader.read_u32() : 0;
+  return Verdict::kSize + (reader.is_valid() && list_size <= kMaxHomeListSize ? list_size : 0);
 }
 
 std::optional<Verdict> decode_verdict(ByteView bytes) {
   ByteReader reader(bytes);
+  if (const std::size_t size = peek_verdict_size(bytes); size != Verdict::kSize) {
+    reader.read_bytes(Verdict::kSize);
+    Verdict redirect{.homes = read_homes(reader)};
+    if (redirect.homes.empty() || size != bytes.size()) return std::nullopt;
+    return finish_decoding(reader, std::move(redirect));
+  }
   read_stream_prefix(reader);
   return finish_decoding(reader, Verdict{read_flag(reader), read_milliseconds(reader)});
 }
@@ -182,7 +240,8 @@ std::optional<FlowResponse> decode_flow_response(ByteView bytes) {
     case ResponseType::kGrant:
       return finish_decoding<FlowResponse>(reader, read_grant(reader, std::nullopt));
     case ResponseType::kExtendedGrant:
-      return finish_decoding<FlowResponse>(reader, read_grant(reader, {{reader.read_u64()}}));
+      return finish_decoding<FlowResponse>(
+          reader, read_grant(reader, {{reader.read_u64(), read_homes(reader)}}));
     case ResponseType::kRetry:
       return finish_decoding<FlowResponse>(reader, FlowRetry{read_milliseconds(reader)});
     case ResponseType::kDenial: {

@@ -3,9 +3,12 @@
 //   phone: Preamble, TLS ClientHello ... FlowRequest
 //   proxy: Verdict,  TLS ServerHello ...             FlowResponse, close_notify
 //
-// After a kDatagramStream preamble there is no verdict and no TLS: both sides send datagrams, each
-// preceded by its size as a 16-bit integer.
+// A verdict that refuses or redirects the phone ends the connection. After a kDatagramStream
+// preamble there is no verdict and no TLS: both sides send datagrams, each preceded by its size as
+// a 16-bit integer.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 #include <string>
@@ -35,7 +38,7 @@ using RenewalKey = SecretKey;
 // Where a phone accepts a flow. A proxy that is not its home within that scope redirects it.
 enum class HomeScope : std::uint8_t { kAnyRegion, kThisRegion, kThisCell };
 
-// Its presence also says that the phone understands a GrantExtension and a Redirect.
+// Its presence also says that the phone understands a GrantExtension and a redirect.
 struct HomeRequest {
   HomeKey key{};
   HomeScope scope{};
@@ -56,14 +59,29 @@ struct Preamble {
 ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble);
 std::optional<Preamble> decode_preamble(ByteView bytes);
 
+// Proxies of the phone's cell in one region.
+struct Home {
+  static constexpr std::size_t kMaxAddressCount = 2;
+
+  std::uint32_t region_id = 0;                                     // A hash of the region's name.
+  absl::InlinedVector<SocketAddress, kMaxAddressCount> addresses;  // Not empty.
+
+  friend bool operator==(const Home&, const Home&) = default;
+};
+
+using HomeList = std::vector<Home>;  // Of at most kMaxRegionCount.
+
 struct Verdict {
-  static constexpr std::size_t kSize = 10;
+  static constexpr std::size_t kSize = 10;  // Without `homes`.
 
   bool is_admitted = false;
   Duration retry_after{};  // Zero if admitted. Sent in milliseconds.
+  HomeList homes;          // If not empty, the verdict is a redirect, and has no other field.
 };
 
-ByteArray<Verdict::kSize> encode_verdict(const Verdict& verdict);
+Bytes encode_verdict(const Verdict& verdict);
+// Returns the size of the verdict that `bytes` begin, as far as they reveal it.
+std::size_t peek_verdict_size(ByteView bytes);
 std::optional<Verdict> decode_verdict(ByteView bytes);
 
 inline constexpr std::size_t kMaxTokenSize = 8192;
@@ -86,6 +104,7 @@ struct KeepalivePolicy {
 // Only for a phone that has sent a HomeRequest.
 struct GrantExtension {
   std::uint64_t address_token = 0;  // See address_token.h.
+  HomeList homes;                   // The flow's region is first. Empty in a single cell.
 };
 
 // The record is on disk on 2 of 3 replicas (P1).
@@ -115,7 +134,7 @@ enum class FlowDenial : std::uint8_t {
 };
 
 using FlowResponse = std::variant<FlowGrant, FlowRetry, FlowDenial>;
-inline constexpr std::size_t kMaxFlowResponseSize = 512;
+inline constexpr std::size_t kMaxFlowResponseSize = 1024;
 
 // The response has no size prefix: it ends at the TLS close_notify alert.
 Bytes encode_flow_response(const FlowResponse& response);

@@ -1,7 +1,5 @@
 #include "protocol/renewal_proof.h"
 
-#include <algorithm>
-
 namespace sigedge {
 namespace {
 
@@ -27,17 +25,20 @@ Preamble make_renewal_preamble(const FlowId& flow_id, const RenewalKey& key, Clu
   return preamble;
 }
 
-bool verify_renewal_preamble(const KeyRing& key_ring, const Preamble& preamble, ClusterTime now) {
+std::optional<KeyId> verify_renewal_preamble(const KeyRing& key_ring, const Preamble& preamble,
+                                             ClusterTime now) {
   if (preamble.purpose != ConnectionPurpose::kRenewal ||
       std::chrono::abs(now - preamble.sent_at) > kMaxProofAge) {
-    return false;
+    return std::nullopt;
   }
-  const std::vector<KeyId> key_ids = key_ring.get_key_ids();
-  return std::any_of(key_ids.begin(), key_ids.end(), [&](KeyId key_id) {
+  for (const KeyId key_id : key_ring.get_key_ids()) {
     const RenewalKey key = derive_flow_renewal_key(key_ring, key_id, preamble.flow_id);
-    return is_equal_in_constant_time(
-        make_renewal_preamble(preamble.flow_id, key, preamble.sent_at).proof, preamble.proof);
-  });
+    if (is_equal_in_constant_time(
+            make_renewal_preamble(preamble.flow_id, key, preamble.sent_at).proof, preamble.proof)) {
+      return key_id;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace sigedge

@@ -12,8 +12,9 @@ RenewalKey derive_renewal_key(const KeyRing& key_ring, const FlowId& flow_id);
 Preamble make_renewal_preamble(const FlowId& flow_id, const RenewalKey& key, ClusterTime now);
 
 // Accepts a proof made within 10 s of `now`. An observer can replay it during that time, so the
-// caller must limit the rate of priority admissions per flow ID.
-[[nodiscard]] bool verify_renewal_preamble(const KeyRing& key_ring, const Preamble& preamble,
-                                           ClusterTime now);
+// caller must limit the rate of priority admissions per flow ID. Returns the ID of the flow's key.
+[[nodiscard]] std::optional<KeyId> verify_renewal_preamble(const KeyRing& key_ring,
+                                                           const Preamble& preamble,
+                                                           ClusterTime now);
 
 }  // namespace sigedge

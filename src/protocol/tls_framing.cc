@@ -15,9 +15,8 @@ constexpr std::uint8_t kHandshakeRecord = 22;
 constexpr std::size_t kTlsRecordHeaderSize = 5;
 constexpr std::size_t kHelloHeaderSize = 4 + 2 + 32;  // Type, size, version and random.
 constexpr std::uint16_t kAlpnExtension = 16;
-// A fatal internal_error, and the header of an application data record.
-constexpr ByteArray<12> kTlsRefusalPrefix = {kAlertRecord, 3,  3, 0, 2, 2,
-                                             80,           23, 3, 3, 0, Verdict::kSize};
+// A fatal internal_error, and the header of an application data record without its size.
+constexpr ByteArray<10> kTlsRefusalPrefix = {kAlertRecord, 3, 3, 0, 2, 2, 80, 23, 3, 3};
 // A fatal no_application_protocol.
 constexpr ByteArray<7> kTlsAdmission = {kAlertRecord, 3, 3, 0, 2, 2, 120};
 
@@ -66,15 +65,18 @@ ClientHelloPreamble find_preamble(ByteView record) {
 Bytes encode_tls_verdict(const Verdict& verdict) {
   if (verdict.is_admitted) return copy_bytes(kTlsAdmission);
   Bytes bytes = copy_bytes(kTlsRefusalPrefix);
-  ByteWriter(bytes).write_bytes(encode_verdict(verdict));
+  const Bytes content = encode_verdict(verdict);
+  ByteWriter writer(bytes);
+  writer.write_u16(content.size());
+  writer.write_bytes(content);
   return bytes;
 }
 
-std::size_t get_tls_refusal_size(ByteView bytes) {
+std::optional<std::size_t> find_tls_verdict_offset(ByteView bytes) {
   const std::size_t size = std::min(bytes.size(), kTlsRefusalPrefix.size());
-  return std::ranges::equal(bytes.first(size), ByteView(kTlsRefusalPrefix).first(size))
-             ? kTlsRefusalPrefix.size() + Verdict::kSize
-             : 0;
+  if (!std::ranges::equal(bytes.first(size), ByteView(kTlsRefusalPrefix).first(size)))
+    return std::nullopt;
+  return kTlsRefusalPrefix.size() + sizeof(std::uint16_t);
 }
 
 bool is_tls_reply(ByteView bytes) {

@@ -22,12 +22,11 @@ struct ClientHelloPreamble {
 
 ClientHelloPreamble find_preamble(ByteView record);
 
-// An admitted handshake needs no verdict. A refusal is an alert, and then a record with the
-// Verdict.
+// An admitted handshake needs no verdict. A refusal or a redirect is an alert, and then a record
+// with the Verdict.
 Bytes encode_tls_verdict(const Verdict& verdict);
-// `bytes` are the proxy's first. Returns how many of them are a refusal, whose end is the Verdict:
-// 0 once they cannot be one.
-std::size_t get_tls_refusal_size(ByteView bytes);
+// `bytes` are the proxy's first. Returns nothing once they cannot precede a Verdict.
+std::optional<std::size_t> find_tls_verdict_offset(ByteView bytes);
 bool is_tls_reply(ByteView bytes);
 
 }  // namespace sigedge

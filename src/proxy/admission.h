@@ -48,12 +48,13 @@ enum class RefusalReason : std::uint8_t {
   kSourceLimit,
   kIdentityLimit,  // Known only after the TLS handshake; see FlowIssuer.
   kFileDescriptors,
+  kOtherCell,  // See is_renewal_misplaced().
 };
 
 // The values of the `reason` metric label, indexed by RefusalReason.
-inline constexpr auto kRefusalReasonNames =
-    std::to_array<std::string_view>({"draining", "store", "data_path_load", "queue_delay",
-                                     "source_limit", "identity_limit", "file_descriptors"});
+inline constexpr auto kRefusalReasonNames = std::to_array<std::string_view>(
+    {"draining", "store", "data_path_load", "queue_delay", "source_limit", "identity_limit",
+     "file_descriptors", "other_cell"});
 
 struct Refusal {
   RefusalReason reason{};

@@ -15,6 +15,7 @@ struct ClusterView {
   std::shared_ptr<const PartitionMap> partition_map;
   std::shared_ptr<const StoreList> store_list;
   TrunkAddresses trunk_addresses;
+  std::shared_ptr<const CellMap> cell_map;
 };
 
 // In order of progress.

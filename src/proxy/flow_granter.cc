@@ -2,12 +2,22 @@
 
 #include "protocol/flow_id.h"
 #include "protocol/renewal_proof.h"
+#include "proxy/home_policy.h"
 
 namespace sigedge::proxy {
 
 FlowGranter::FlowGranter(const AdmissionOptions& admission, const IssuerOptions& issuer,
                          StoreCallbacks store, RandomSource& random)
-    : store_(std::move(store)), admission_(admission, random), issuer_(issuer, random) {}
+    : store_(std::move(store)),
+      random_(random),
+      admission_(admission, random),
+      issuer_(issuer, random) {}
+
+HomeList FlowGranter::decide_redirect(const IpAddress& source, const Preamble& preamble) {
+  if (!preamble.home || view_.cell_map->get_cells().size() == 1) return {};
+  return select_redirect(*view_.cell_map, *preamble.home, find_flow_cell(preamble), source,
+                         random_);
+}
 
 AdmissionDecision FlowGranter::decide_admission(MonotonicTime now, ProxyLoad load,
                                                 const IpAddress& source, const Preamble& preamble) {
@@ -15,10 +25,18 @@ AdmissionDecision FlowGranter::decide_admission(MonotonicTime now, ProxyLoad loa
   load.has_store_quorum = cluster_time && store_.has_store_quorum();
   load.is_draining = is_draining_;
   if (cluster_time) load.saturated_fraction = view_.route_planner->get_saturated_fraction();
-  const bool is_renewal = preamble.purpose == ConnectionPurpose::kRenewal && cluster_time &&
-                          verify_renewal_preamble(*view_.key_ring, preamble, *cluster_time);
+  const std::optional<CellId> flow_cell = find_flow_cell(preamble);
+  if (preamble.purpose == ConnectionPurpose::kRenewal && !preamble.home &&
+      is_renewal_misplaced(*view_.cell_map, flow_cell) && try_refuse_once(now, preamble.flow_id)) {
+    return Refusal{RefusalReason::kOtherCell, AdmissionController::kMinRetryDelay};
+  }
+  // Without a retry time, the phone soon tries another cell. A full link can hide the stores too.
+  if (preamble.home && view_.cell_map->get_cells().size() > 1 && !load.has_store_quorum &&
+      load.link_interval == 0s) {
+    return Refusal{RefusalReason::kStore};
+  }
   return admission_.decide_admission(now, load, source,
-                                     is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
+                                     flow_cell ? std::optional(preamble.flow_id) : std::nullopt);
 }
 
 void FlowGranter::establish_flow(MonotonicTime now, const AuthenticatedPhone& phone,
@@ -39,6 +57,24 @@ void FlowGranter::establish_flow(MonotonicTime now, const AuthenticatedPhone& ph
     on_result(std::move(grant));
   };
   store_.write_record(std::move(flow.record), std::move(on_complete));
+}
+
+std::optional<CellId> FlowGranter::find_flow_cell(const Preamble& preamble) const {
+  const std::optional<ClusterTime> now = store_.get_cluster_time();
+  const auto key_id = now ? verify_renewal_preamble(*view_.key_ring, preamble, *now) : std::nullopt;
+  return key_id ? std::optional(get_key_cell(*key_id)) : std::nullopt;
+}
+
+// A phone that returns has found no other cell, or has a flow under a removed key.
+bool FlowGranter::try_refuse_once(MonotonicTime now, const FlowId& flow_id) {
+  constexpr std::size_t kMaxMisplacedFlowCount = 200'000;
+  misplaced_flows_.remove_expired(now);
+  if (misplaced_flows_.get_size() >= kMaxMisplacedFlowCount ||
+      misplaced_flows_.find_value(flow_id) != nullptr) {
+    return false;
+  }
+  misplaced_flows_.set_value(flow_id, true);
+  return true;
 }
 
 bool FlowGranter::is_valid_flow_id(const FlowId& flow_id) const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "messaging/expiring_map.h"
 #include "proxy/admission.h"
 #include "proxy/flow_issuer.h"
 
@@ -36,6 +37,9 @@ class FlowGranter {
   // Refuses all later admissions. Handshakes in progress complete.
   void start_drain() { is_draining_ = true; }
 
+  // Precedes decide_admission(). Returns no homes unless the phone belongs to another cell, or has
+  // yet to choose its region.
+  HomeList decide_redirect(const IpAddress& source, const Preamble& preamble);
   // Ignores `load.has_store_quorum`, `load.is_draining` and `load.saturated_fraction`.
   AdmissionDecision decide_admission(MonotonicTime now, ProxyLoad load, const IpAddress& source,
                                      const Preamble& preamble);
@@ -52,7 +56,13 @@ class FlowGranter {
   [[nodiscard]] bool is_valid_flow_id(const FlowId& flow_id) const;
 
  private:
+  // Returns nothing unless `preamble` has a valid renewal proof.
+  [[nodiscard]] std::optional<CellId> find_flow_cell(const Preamble& preamble) const;
+  bool try_refuse_once(MonotonicTime now, const FlowId& flow_id);
+
   StoreCallbacks store_;
+  RandomSource& random_;
+  ExpiringMap<FlowId, bool> misplaced_flows_{10min};
   IssuerView view_;
   bool is_draining_ = false;
   AdmissionController admission_;

@@ -4,6 +4,7 @@
 #include "protocol/flow_id.h"
 #include "protocol/limits.h"
 #include "protocol/renewal_proof.h"
+#include "proxy/home_policy.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -60,7 +61,10 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
                   .routes = view.route_planner->make_route_list(
                       view.route_planner->plan_routes(endpoint), phone.ip.is_ipv4())};
   if (phone.has_token) grant.identity = phone.identity;
-  if (phone.home) grant.extension = {make_address_token(*view.key_ring, flow_id, phone.ip)};
+  if (phone.home) {
+    grant.extension = {make_address_token(*view.key_ring, flow_id, phone.ip),
+                       list_homes(*view.cell_map, get_home_key(endpoint), phone.ip, random_)};
+  }
   // The membership has this proxy's previous epoch until etcd reports the new one.
   for (RouteEntry& route : grant.routes.entries) {
     if (route.proxy_id == options_.proxy_id) route.epoch = view.epoch;

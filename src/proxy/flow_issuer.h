@@ -27,6 +27,7 @@ struct IssuerView {
   std::shared_ptr<const RoutePlanner> route_planner;
   std::shared_ptr<const Revocations> revocations;
   Epoch epoch;
+  std::shared_ptr<const CellMap> cell_map = std::make_shared<CellMap>();
 };
 
 // A phone whose certificate chain or token has been verified.

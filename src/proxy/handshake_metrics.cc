@@ -26,6 +26,8 @@ HandshakeMetrics::HandshakeMetrics(service::MetricsRegistry& registry)
     : established_(add_handshake_counter(registry, "established")),
       refused_(add_handshake_counter(registry, "refused")),
       failed_(add_handshake_counter(registry, "failed")),
+      redirects_(registry.add_counter("sigedge_handshake_redirects_total",
+                                      "Connections that were answered with the phone's homes.")),
       expiring_certificates_(registry.add_counter(
           "sigedge_expiring_phone_certificates_total",
           "Flows granted to a phone whose certificate chain expires within 14 days.")),

@@ -205,6 +205,11 @@ class HandshakeService::State {
       input.clear();
       receive_up_to(connection.socket, kMaxHandshakeInputSize, input);
     }
+    if (HomeList homes = granter_.decide_redirect(connection.peer.ip, *preamble);
+        !homes.empty() && !connection.stream_flow_id) {
+      metrics_.count_redirect();
+      return send_final_verdict(connection, {.homes = std::move(homes)});
+    }
     const AdmissionDecision decision =
         decide_admission(connection.peer, *preamble, !input.empty() && !hello.is_check);
     if (const auto* refusal = std::get_if<Refusal>(&decision))
@@ -274,8 +279,8 @@ class HandshakeService::State {
   }
 
   void send_final_verdict(Connection& connection, const Verdict& verdict) {
-    const Bytes bytes = connection.is_tls_framed ? encode_tls_verdict(verdict)
-                                                 : copy_bytes(encode_verdict(verdict));
+    const Bytes bytes =
+        connection.is_tls_framed ? encode_tls_verdict(verdict) : encode_verdict(verdict);
     send(connection.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_MORE);
     remove_connection(connection);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "proxy/home_policy.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -81,7 +82,9 @@ void ProxyLifecycle::publish_view() {
                  .route_planner = std::make_shared<RoutePlanner>(proxies),
                  .revocations = inputs_.revocations,
                  .expected_trunk_count = count_gateway_workers(view.trunk_addresses),
-                 .other_cells = std::make_shared<OtherCells>(*inputs_.cell_map)};
+                 .other_cells = std::make_shared<OtherCells>(*inputs_.cell_map),
+                 .is_cell_draining = is_cell_draining(*inputs_.cell_map)};
+  view.cell_map = inputs_.cell_map;
   environment_.publish_view(view);
 }
 

@@ -150,7 +150,7 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
 
 IssuerView ProxyThreads::make_issuer_view(const ClusterView& view) const {
   return {view.worker.key_ring, view.worker.route_planner, view.worker.revocations,
-          epoch_.get_epoch()};
+          epoch_.get_epoch(), view.cell_map};
 }
 
 }  // namespace sigedge::proxy

@@ -273,7 +273,10 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
     return;
   }
   const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
-  if (flow.key_state == KeyState::kSuperseded && overload_.get_level() == ShedLevel::kNothing &&
+  const bool is_leaving_cell =
+      view_.is_cell_draining && get_key_cell(flow.key_id) == view_.other_cells->get_local_id();
+  if ((flow.key_state == KeyState::kSuperseded || is_leaving_cell) &&
+      overload_.get_level() == ShedLevel::kNothing &&
       renewal_limiter_.try_acquire(
           now_, {options_.renewals_per_s, std::max(options_.renewals_per_s, worker_count)},
           worker_count)) {

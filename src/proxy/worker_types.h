@@ -52,6 +52,7 @@ struct WorkerView {
   std::shared_ptr<const Revocations> revocations;
   std::size_t expected_trunk_count = 0;  // Of all registered gateways' workers.
   std::shared_ptr<const OtherCells> other_cells = std::make_shared<OtherCells>();
+  bool is_cell_draining = false;  // Its own flows are asked to renew.
 };
 
 // The effects of a Worker. No method may call back into the Worker. Views are valid during the

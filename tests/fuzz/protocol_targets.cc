@@ -71,16 +71,17 @@ FuzzTarget make_handshake_target() {
     check_round_trip(input, decode_flow_request, encode_flow_request);
     check_round_trip(input, decode_flow_response, encode_flow_response);
     if (std::optional<Preamble> preamble = decode_preamble(input)) {
-      const bool is_valid = verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime);
+      const bool is_valid =
+          verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime).has_value();
       preamble->home.reset();  // The proof does not cover it.
       SIGEDGE_CHECK(is_valid == std::ranges::equal(encode_preamble(*preamble), renewal));
     }
   };
   return {"handshake",
           test_input,
-          {renewal, copy_bytes(encode_verdict({})), copy_bytes(encode_flow_request({})),
-           encode_flow_response(grant), encode_flow_response(FlowRetry{1s}),
-           encode_flow_response(FlowDenial::kRevoked)}};
+          {renewal, encode_verdict({}), encode_verdict({.homes = {{1, {SocketAddress{}}}}}),
+           copy_bytes(encode_flow_request({})), encode_flow_response(grant),
+           encode_flow_response(FlowRetry{1s}), encode_flow_response(FlowDenial::kRevoked)}};
 }
 
 FuzzTarget make_record_target() {

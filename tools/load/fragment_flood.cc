@@ -41,8 +41,7 @@ void FragmentFlood::send_fragment() {
 void FragmentFlood::connect_instances(std::size_t count) {
   if (count == 0) return;
   handshakes_.submit_job(
-      {.proxy_address =
-           state_.random.select_element(state_.context.client_options.front().proxy_addresses),
+      {.proxy_address = state_.random.select_element(state_.context.client_options.proxy_addresses),
        .identity = "sip:fragment-flood@load.test",
        .options = {.instance = {state_.random.generate_array<InstanceId::kSize>()}},
        .on_result = [this, count](const client::HandshakeResult& result) {

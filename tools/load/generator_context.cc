@@ -99,10 +99,7 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
                       scenario.phones.count, shard.get_count());
   }
   GeneratorContext context{
-      .scenario = scenario,
-      .shard = std::move(shard),
-      .service_name = plan.options.service_name,
-      .client_options = std::vector<client::ClientOptions>(scenario.topology.region_count)};
+      .scenario = scenario, .shard = std::move(shard), .service_name = plan.options.service_name};
   apply_generator_defaults(context.scenario, context.shard.get_count());
   context.descriptors =
       std::make_unique<std::counting_semaphore<>>(count_available_descriptors(context.scenario));
@@ -112,10 +109,7 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
     if (node.role == Role::kListener) context.listeners.push_back(node);
     if (node.role != Role::kProxy) continue;
     context.proxy_addresses.push_back(node.address);
-    if (!node.is_spare) {
-      context.client_options[scenario.topology.get_region_index({node.role, node.index})]
-          .proxy_addresses.push_back(node.address);
-    }
+    if (!node.is_spare) context.client_options.proxy_addresses.push_back(node.address);
     context.proxy_indexes[node.address] = node.index;
   }
   context.gateway_preference_ends =

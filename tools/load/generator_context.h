@@ -38,7 +38,7 @@ struct GeneratorContext {
   Scenario scenario;  // Its generator settings have no defaults left.
   ShardLayout shard;
   std::string service_name;
-  std::vector<client::ClientOptions> client_options;  // By the region of the phone.
+  client::ClientOptions client_options;
   std::shared_ptr<const KeyRing> key_ring;
   PhoneCredentials phone_credentials;
   // By node index, including the nodes that are added later.

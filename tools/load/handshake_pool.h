@@ -12,6 +12,7 @@ namespace sigedge::load {
 
 struct HandshakeJob {
   SocketAddress proxy_address;
+  std::vector<client::Rival> rivals;
   client::EmulatedAccess access;
   std::string identity;  // A SIP URI.
   client::HandshakeOptions options;

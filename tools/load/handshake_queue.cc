@@ -44,7 +44,9 @@ bool HandshakeQueue::try_start_job(HandshakeJob& job) {
                    stops_at_verdict = job.options.stops_at_verdict,
                    on_result = std::move(job.on_result)](const client::HandshakeResult& result) {
     state_.loop.post([=, this] {
-      if (!stops_at_verdict || !result.error().was_admitted) record_result(started_at, result);
+      if (result ||
+          (result.error().homes.empty() && !(stops_at_verdict && result.error().was_admitted)))
+        record_result(started_at, result);
       --running_count_;
       state_.context.descriptors->release();
       start_waiting_jobs();

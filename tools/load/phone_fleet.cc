@@ -305,8 +305,7 @@ void PhoneFleet::resume_phone(std::uint32_t phone_index, const client::SavedFlow
                             phone.nat.get_timeout());
 
   client::ClientOutput& output = *this;
-  phone.client.emplace(state_.context.client_options[state_.get_phone_region(phone_index)],
-                       state_.random, output);
+  phone.client.emplace(state_.context.client_options, state_.random, output);
   call_client(phone_index, [&](client::Client& client) {
     record_note(client.resume_flow(now, saved) ? "flow resumed" : "saved flow expired");
   });
@@ -340,7 +339,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
     }
   };
   record_note(is_admission_check ? "admission check started" : "handshake started");
-  state_.record_packets(current_index_, now_, {.control_count = 1});
+  state_.record_packets(current_index_, now_, {.control_count = 1 + request.rivals.size()});
   if (is_offline(now_, current_index_)) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
@@ -351,10 +350,17 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
     ++state_.record.counters[Counter::kRehandshakes];
     state_.homes.record_rehandshake(current_index_, now_ - state_.origin);
   }
+  // It runs on a thread of the pool, and reads only constants.
+  const auto get_one_way_delay = [&state = state_, index = current_index_,
+                                  delay =
+                                      phone.nat.get_one_way_delay()](const SocketAddress& address) {
+    return delay + state.get_region_delay(index, *state.context.find_proxy_index(address));
+  };
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
+       .rivals = request.rivals,
        .access = {.source_ip = network_.get_ip(phone.nat.get_socket_index()),
-                  .one_way_delay = get_one_way_delay(current_index_),
+                  .get_one_way_delay = get_one_way_delay,
                   // A phone starts when a proxy could take its first flight.
                   .has_connected = current_index_ == started_count_},
        .identity = get_identity(current_index_),
@@ -412,16 +418,23 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
 
 void PhoneFleet::start_client(std::uint32_t phone_index) {
   client::ClientOutput& output = *this;
-  phones_[phone_index].client.emplace(
-      state_.context.client_options[state_.get_phone_region(phone_index)], state_.random, output);
+  phones_[phone_index].client.emplace(state_.context.client_options, state_.random, output);
   call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
 }
 
 void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
                                          const client::HandshakeResult& result) {
+  if (!result && !result.error().homes.empty()) {
+    return call_client(phone_index, [&](client::Client& client) {
+      record_note("handshake redirected");
+      client.handle_redirect(now_, result.error().homes);
+    });
+  }
   has_latest_handshake_failed_ = !result;
   if (!result) {
     call_client(phone_index, [&](client::Client& client) {
+      if (const auto index = result.error().attempt_index)
+        client.handle_handshake_connection(*index);
       record_note(result.error().retry_after ? "handshake refused" : "handshake failed");
       client.handle_handshake_failure(now_, result.error().retry_after);
     });

@@ -170,6 +170,12 @@ void sigedge_session_receive_datagram(sigedge_session* session, int64_t now_us, 
   });
 }
 
+void sigedge_session_notify_stream_connected(sigedge_session* session, int64_t now_us,
+                                             uint64_t stream_id) {
+  session->guard.run_function(
+      [&] { session->core->handle_stream_open(session->advance_time(now_us), stream_id); });
+}
+
 void sigedge_session_receive_stream(sigedge_session* session, int64_t now_us, uint64_t stream_id,
                                     const void* data, size_t size) {
   session->guard.run_function([&] {

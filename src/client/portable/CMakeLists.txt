@@ -40,7 +40,7 @@ set(sources
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
   client/path_carrier client/path_model client/path_ranking client/path_search
   client/handshake client/nat64 client/route_table client/authority_digest client/flow_resumption client/saved_flow
-  client/cell_selector client/session client/stream_codec
+  client/cell_selector client/home_selector client/session client/stream_codec
   client/library/conversions client/library/failure_guard client/library/session_api)
 if(WIN32)
   list(APPEND sources client/portable/windows_process_ownership)

@@ -6,28 +6,10 @@
 #include "protocol/frames.h"
 #include "simulator/seeded_random.h"
 #include "support/certificate_directory.h"
+#include "unit/client/plaintext_tls_engine.h"
 
 namespace sigedge::client {
 namespace {
-
-// Passes its input on as plaintext, and exports a secret of zeros.
-class PlaintextTlsEngine final : public net::TlsEngine {
- public:
-  Result<> process_input(ByteView ciphertext, Bytes& plaintext) override {
-    plaintext = copy_bytes(ciphertext);
-    return {};
-  }
-  void write_plaintext(ByteView /*plaintext*/) override {}
-  [[nodiscard]] ByteView get_output() const override { return {}; }
-  void clear_output() override {}
-  [[nodiscard]] bool is_established() const override { return true; }
-  [[nodiscard]] bool is_closed_by_peer() const override { return true; }
-  [[nodiscard]] bool has_certificate_error() const override { return false; }
-  void export_keying_material(std::string_view /*label*/, ByteView /*context*/,
-                              MutableByteView output) const override {
-    std::ranges::fill(output, 0);
-  }
-};
 
 class SessionTest : public testing::Test {
  protected:

@@ -243,6 +243,36 @@ TEST_F(HandshakeServiceTest, OnlyAValidRenewalProofPassesAnOverload) {
   expect_count("handshake_refusals", "data_path_load", 2);
 }
 
+TEST_F(HandshakeServiceTest, DrainingCellRedirectsInBothFramingsAndRefusesAnOldRenewalOnce) {
+  const SocketAddress other_address = *parse_socket_address("192.0.2.1:7400");
+  view_.cell_map = std::make_shared<CellMap>(*CellMap::create(
+      {{.name = "a", .region = "r", .weight = 0, .proxies = {{"proxy:0", "zone", {address_}}}},
+       {.id = CellId{1},
+        .name = "b",
+        .region = "r",
+        .proxies = {{"proxy:1", "zone", {other_address}}}}},
+      CellId{}));
+  start_service();
+  for (const std::uint16_t tls_port : {std::uint16_t{0}, address_.port}) {
+    phone_.tls_port = tls_port;
+    const HomeList homes = run_handshake({.home = HomeRequest{}}).error().homes;
+    ASSERT_EQ(homes.size(), 1);
+    EXPECT_THAT(homes.front().addresses, testing::ElementsAre(other_address));
+    EXPECT_EQ(
+        run_handshake({.home = HomeRequest{.scope = HomeScope::kThisCell}})->grant.extension->homes,
+        homes);
+
+    const FlowGrant grant = run_handshake()->grant;
+    EXPECT_FALSE(grant.extension);
+    const Preamble renewal =
+        make_renewal_preamble(grant.flow_id, grant.renewal_key, *cluster_time_);
+    EXPECT_TRUE(run_handshake(renewal).error().retry_after);
+    EXPECT_TRUE(run_handshake(renewal));
+  }
+  expect_count("handshakes", "established", 6);
+  expect_count("handshake_refusals", "other_cell", 2);
+}
+
 TEST_F(HandshakeServiceTest, TlsFramingKeepsRetryHintsRenewalProofsAndAdmissionChecks) {
   phone_.tls_port = address_.port;
   start_service();

@@ -225,6 +225,7 @@ public final class Client {
 
   private void transferStreamData(Stream stream) {
     try {
+      if (stream.takeConnection()) Session.notifyStreamConnected(handle, readTime(), stream.id);
       stream.flushQueue();
       int size = stream.readData(buffer);
       if (size > 0) Session.receiveStream(handle, readTime(), stream.id, buffer, size);

@@ -85,6 +85,8 @@ final class Session {
   static native void completeSignature(
       long handle, long nowUs, long requestId, ByteBuffer signature, int size);
   static native void provideToken(long handle, long nowUs, ByteBuffer token);
+  static native void notifyStreamConnected(long handle, long nowUs, long streamId);
+
   static native void notifyStreamClosed(long handle, long nowUs, long streamId, ByteBuffer reason);
 
   static native void notifyNetworkChange(long handle, long nowUs);

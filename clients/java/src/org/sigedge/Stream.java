@@ -21,6 +21,7 @@ final class Stream {
   private final long stallTimeoutUs;
   private long unansweredSinceUs;
   private int unansweredWriteCount;
+  private boolean isConnectionReported;
 
   Stream(Event event, Selector selector) throws IOException {
     id = event.streamId;
@@ -47,6 +48,13 @@ final class Stream {
     if (nowUs - unansweredSinceUs > stallTimeoutUs) throw new IOException("the connection stalled");
     if (unsentData.size() < MAX_QUEUED_WRITE_COUNT) unsentData.add(ByteBuffer.wrap(data));
     flushQueue();
+  }
+
+  /** Returns true once, when the connection is established. */
+  boolean takeConnection() throws IOException {
+    if (isConnectionReported || !channel.finishConnect()) return false;
+    isConnectionReported = true;
+    return true;
   }
 
   void flushQueue() throws IOException {
