@@ -388,12 +388,26 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
   if (result.status == FragmentResult::Status::kComplete) {
     const MessageKey key{kGatewayPeer, fragment.message_id, fragment.deadline};
     if (!output_.can_accept_message(result.get_message())) return receiver_.cancel_delivery(key);
-    record_call_activity(now, result.get_message(), MessagePriority::kNewRequest);
-    output_.deliver_message(result.get_message());
+    if (try_record_delivery(now, fragment.message_id.number)) {
+      record_call_activity(now, result.get_message(), MessagePriority::kNewRequest);
+      output_.deliver_message(result.get_message());
+    }
     receiver_.confirm_delivery(key);
     result.ack = AckFrame{fragment.message_id};
   }
   if (result.ack) flow.send_ack(proxy_id, *result.ack);
+}
+
+bool Client::try_record_delivery(MonotonicTime now, std::uint64_t message_number) {
+  if (message_number < kFirstGlobalMessageNumber) return true;
+  if (!delivered_numbers_) {
+    delivered_numbers_ =
+        std::make_unique<ExpiringMap<std::uint64_t, bool>>(timing::kMaxTimeToDeadline);
+  }
+  if (delivered_numbers_->find_value(message_number) != nullptr) return false;
+  delivered_numbers_->remove_expired(now);
+  delivered_numbers_->set_value(message_number, true);
+  return true;
 }
 
 // A message without a lower priority belongs to a call or a transaction, or is an emergency call.

@@ -115,6 +115,8 @@ class Client final : private SenderLink {
   void handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received);
   void handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
                        const FragmentFrame& fragment);
+  // Returns false for the second cell's copy of a message (I8).
+  bool try_record_delivery(MonotonicTime now, std::uint64_t message_number);
   void record_call_activity(MonotonicTime now, ByteView message, MessagePriority priority);
   void send_due_datagrams(MonotonicTime now);
   void promote_next_flow(MonotonicTime now);
@@ -168,6 +170,8 @@ class Client final : private SenderLink {
   RouteLoads route_loads_;
   MessageSender sender_;
   MessageReceiver receiver_;
+  // The global numbers of the delivered messages. Null in a deployment of one cell.
+  std::unique_ptr<ExpiringMap<std::uint64_t, bool>> delivered_numbers_;
   std::uint64_t dropped_fragment_count_ = 0;
 };
 

@@ -67,19 +67,19 @@ bool CellClient::may_reach_core(MonotonicTime now, CellId cell) {
   return link == nullptr || link->status->is_core_reachable;
 }
 
-void CellClient::send_request(MonotonicTime now, CellId cell, CellRequest request,
-                              IdentityHash identity, ReplyCallback callback) {
+std::uint64_t CellClient::send_request(MonotonicTime now, CellId cell, CellRequest request,
+                                       IdentityHash identity, ReplyCallback callback) {
   Peer* peer = use_peer(now, cell);
   if (peer == nullptr || peer->state == CellState::kUnreachable) {
     completions_.emplace_back(std::move(callback), CellReply{.outcome = CellOutcome::kNoLink});
-    return;
+    return 0;
   }
   request.number = ++last_request_number_;
   Bytes encoding = encode_cell_message(request);
   const std::size_t size = encoding.size() + kRequestOverhead;
   if (!request_bytes_.try_acquire(identity, size)) {
     completions_.emplace_back(std::move(callback), CellReply{.outcome = CellOutcome::kQueueFull});
-    return;
+    return 0;
   }
   const auto* downlink = std::get_if<DownlinkRequest>(&request.body);
   Request entry{std::move(encoding),
@@ -92,6 +92,19 @@ void CellClient::send_request(MonotonicTime now, CellId cell, CellRequest reques
     write_request(now, *link, request.number, std::move(entry));
   } else {
     peer->waiting_requests.emplace(request.number, std::move(entry));
+  }
+  return request.number;
+}
+
+void CellClient::cancel_request(CellId cell, std::uint64_t number, const CancelNotice& notice) {
+  const auto peer = peers_.find(cell);
+  if (peer == peers_.end()) return;
+  if (auto request = peer->second.waiting_requests.extract(number)) {
+    return complete_request(std::move(request.mapped()), {number, CellOutcome::kNoLink});
+  }
+  for (const Link& link : peer->second.links) {
+    if (link.requests.contains(number))
+      output_.send_link_message(link.id, encode_cell_message(notice));
   }
 }
 
@@ -107,8 +120,12 @@ std::optional<CellId> CellClient::handle_message(MonotonicTime now, CellLinkId l
   link.awaits_answer = false;
   bool has_changed = std::exchange(link.is_overdue, false);
   if (const auto* reply = std::get_if<CellReply>(&*message)) {
-    if (auto request = link.requests.extract(reply->number)) {
-      complete_request(std::move(request.mapped()), *reply);
+    const auto request = link.requests.find(reply->number);
+    if (request == link.requests.end()) return handle_close(now, link_id);
+    if (reply->outcome == CellOutcome::kSearching) {
+      completions_.emplace_back(request->second.callback, *reply);
+    } else {
+      complete_request(std::move(link.requests.extract(request).mapped()), *reply);
     }
   } else if (const auto* status = std::get_if<LinkStatus>(&*message)) {
     if (!link.status) {

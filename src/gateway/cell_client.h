@@ -37,9 +37,13 @@ class CellClient {
   CellState connect_cell(MonotonicTime now, CellId cell);
   // Returns whether a phone's message may reach the core through `cell`, which it connects to.
   bool may_reach_core(MonotonicTime now, CellId cell);
-  // A later run_callbacks() invokes `callback` once. `identity` pays for the request's memory.
-  void send_request(MonotonicTime now, CellId cell, CellRequest request, IdentityHash identity,
-                    ReplyCallback callback);
+  // Returns the request's number. A later run_callbacks() invokes `callback` with each reply.
+  // `identity` pays for the request's memory.
+  std::uint64_t send_request(MonotonicTime now, CellId cell, CellRequest request,
+                             IdentityHash identity, ReplyCallback callback);
+
+  // Withdraws the request if it is waiting, and otherwise sends `notice` after it.
+  void cancel_request(CellId cell, std::uint64_t number, const CancelNotice& notice);
 
   // These two return the link's cell, or nothing if `link_id` is not this object's.
   std::optional<CellId> handle_message(MonotonicTime now, CellLinkId link_id,

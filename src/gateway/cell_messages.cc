@@ -84,6 +84,7 @@ void write_request(ByteWriter& writer, const CellRequest& request) {
   writer.write_u64(request.number);
   writer.write_bytes(request.endpoint.bytes);
   std::visit(Overloaded{[&](const DownlinkRequest& downlink) {
+                          writer.write_u64(downlink.message_number);
                           writer.write_u8(downlink.fails_fast ? 1 : 0);
                           writer.write_u8(static_cast<std::uint8_t>(downlink.priority));
                           writer.write_bytes(downlink.content);
@@ -100,8 +101,9 @@ CellRequest read_request(ByteReader& reader, std::size_t body_index) {
   CellRequest request{.deadline = read_monotonic_time(reader), .number = reader.read_u64()};
   request.endpoint = {reader.read_array<EndpointId::kSize>()};
   if (body_index == 0) {
-    request.body = DownlinkRequest{
-        reader.read_u8() != 0, read_enum(reader, MessagePriority::kNewCall), read_content(reader)};
+    request.body =
+        DownlinkRequest{reader.read_u64() | kFirstGlobalMessageNumber, reader.read_u8() != 0,
+                        read_enum(reader, MessagePriority::kNewCall), read_content(reader)};
   } else if (body_index == 1) {
     request.body = PresenceRequest{read_enum(reader, QueryScope::kAllProxies)};
   } else if (body_index == 2) {
@@ -134,6 +136,11 @@ Bytes encode_cell_message(const CellMessage& message) {
                           writer.write_u8(status.is_preferred ? 1 : 0);
                           writer.write_u8(status.is_core_reachable ? 1 : 0);
                         },
+                        [&](const CancelNotice& notice) {
+                          writer.write_u8(CancelNotice::kType);
+                          writer.write_bytes(notice.endpoint.bytes);
+                          writer.write_u64(notice.message_number);
+                        },
                         [&](const PathNotice& notice) {
                           writer.write_u8(PathNotice::kType);
                           writer.write_bytes(notice.endpoint.bytes);
@@ -150,12 +157,14 @@ std::optional<CellMessage> decode_cell_message(ByteView bytes) {
       index < std::variant_size_v<decltype(CellRequest::body)>) {
     message = read_request(reader, index);
   } else if (type == CellReply::kType) {
-    message = CellReply{reader.read_u64(), read_enum(reader, CellOutcome::kQueueFull),
+    message = CellReply{reader.read_u64(), read_enum(reader, CellOutcome::kSearching),
                         CoreNodeId{reader.read_u32()}};
   } else if (type == LinkPing::kType) {
     message = LinkPing{};
   } else if (type == LinkStatus::kType) {
     message = LinkStatus{read_monotonic_time(reader), reader.read_u8() != 0, reader.read_u8() != 0};
+  } else if (type == CancelNotice::kType) {
+    message = CancelNotice{{reader.read_array<EndpointId::kSize>()}, reader.read_u64()};
   } else if (type == PathNotice::kType) {
     message = PathNotice{{reader.read_array<EndpointId::kSize>()}};
   }

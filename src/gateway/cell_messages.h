@@ -15,6 +15,7 @@ inline constexpr Duration kLinkPingTimeout = 1s;
 
 // Sends a message of the core on the endpoint's flow.
 struct DownlinkRequest {
+  std::uint64_t message_number = 0;  // As in SendOptions.
   bool fails_fast = false;
   MessagePriority priority{};
   ByteView content;
@@ -28,7 +29,7 @@ struct PresenceRequest {
 // Asks for a PathNotice, as Relay::watch_paths() does.
 struct WatchRequest {};
 
-// From the side that has opened the link. Each gets one CellReply by its deadline.
+// From the side that has opened the link. Each gets one final CellReply by its deadline.
 struct CellRequest {
   static constexpr std::uint8_t kFirstType = 0x10;  // Plus the index in `body`.
 
@@ -46,7 +47,8 @@ enum class CellOutcome : std::uint8_t {
   kNoTrunk,
   kRefused,
   kQueueFull,
-  kNoLink,  // No gateway of the cell has got the request. It is never on the wire.
+  kSearching,  // As RelayOutput::report_search(). Another reply follows.
+  kNoLink,     // No gateway of the cell has got the request. It is never on the wire.
 };
 
 struct CellReply {
@@ -70,6 +72,14 @@ struct LinkStatus {
   bool is_core_reachable = false;
 };
 
+// From the side that has sent the DownlinkRequest: another cell has delivered its message.
+struct CancelNotice {
+  static constexpr std::uint8_t kType = 0x03;
+
+  EndpointId endpoint;
+  std::uint64_t message_number = 0;
+};
+
 struct PathNotice {
   static constexpr std::uint8_t kType = 0x21;
 
@@ -77,8 +87,8 @@ struct PathNotice {
 };
 
 // std::monostate is a message of a later version, which the receiver ignores.
-using CellMessage =
-    std::variant<std::monostate, CellRequest, CellReply, LinkPing, LinkStatus, PathNotice>;
+using CellMessage = std::variant<std::monostate, CellRequest, CellReply, LinkPing, LinkStatus,
+                                 CancelNotice, PathNotice>;
 
 Bytes encode_cell_message(const CellMessage& message);
 // The result refers to `bytes`.

@@ -2,10 +2,11 @@
 
 namespace sigedge::gateway {
 
-CellRouter::CellRouter(std::uint64_t gateway_offset, Relay& relay,
+CellRouter::CellRouter(std::uint64_t gateway_offset, RandomSource& random, Relay& relay,
                        service::MetricsRegistry& metrics, CellLinkOutput& links,
                        CellRouterOutput& output)
-    : output_(output),
+    : random_(random),
+      output_(output),
       presence_(relay),
       client_(gateway_offset, links),
       sender_(relay, client_, presence_, output),
@@ -25,6 +26,7 @@ void CellRouter::set_cell_map(MonotonicTime now, std::shared_ptr<const CellMap> 
   local_cell_ = map->get_local_cell().id;
   // Tokens can name a cell that has been removed.
   has_other_cells_ = map->get_cells().size() > 1 || local_cell_ != CellId{};
+  if (has_other_cells_) sender_.seed_numbers(random_);
   client_.set_cell_map(now, map);
   sender_.set_cell_map(map);
   server_.set_cell_map(std::move(map));
@@ -46,6 +48,11 @@ bool CellRouter::try_forward_uplink(MonotonicTime now, CellId cell, const Uplink
       {message.key.peer, now + std::min(message.time_to_deadline, timing::kSendTimeout), message},
       hash_identity(message.identity), std::move(callback));
   return true;
+}
+
+void CellRouter::report_search(std::uint64_t message_number) {
+  server_.report_search(message_number);
+  sender_.start_search(message_number);
 }
 
 void CellRouter::complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes content) {

@@ -20,8 +20,8 @@ class CellRouterOutput : public CellSenderOutput {
 class CellRouter {
  public:
   // `gateway_offset` is as in CellClient. The references must outlive the router.
-  CellRouter(std::uint64_t gateway_offset, Relay& relay, service::MetricsRegistry& metrics,
-             CellLinkOutput& links, CellRouterOutput& output);
+  CellRouter(std::uint64_t gateway_offset, RandomSource& random, Relay& relay,
+             service::MetricsRegistry& metrics, CellLinkOutput& links, CellRouterOutput& output);
 
   // Until this call, the deployment has only cell 0.
   void set_cell_map(MonotonicTime now, std::shared_ptr<const CellMap> map);
@@ -34,7 +34,8 @@ class CellRouter {
   // no gateway of that cell is known to reach its core.
   bool try_forward_uplink(MonotonicTime now, CellId cell, const UplinkMessage& message,
                           ReplyCallback callback);
-  // As in RelayOutput. It does not call the Relay.
+  // These two are as in RelayOutput, and do not call the Relay.
+  void report_search(std::uint64_t message_number);
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes content);
   // A proxy of this cell has answered a PathWatch.
   void report_path(const EndpointId& endpoint);
@@ -59,6 +60,7 @@ class CellRouter {
   PresenceQueries& get_presence_queries() { return presence_; }
 
  private:
+  RandomSource& random_;
   CellRouterOutput& output_;
   CellId local_cell_{};
   bool has_other_cells_ = false;

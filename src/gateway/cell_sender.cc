@@ -65,6 +65,11 @@ void CellSender::set_cell_map(std::shared_ptr<const CellMap> map) {
   local_cell_ = map_->get_local_cell().id;
 }
 
+// Two workers' ranges overlap with negligible probability, and none wraps around.
+void CellSender::seed_numbers(RandomSource& random) {
+  if (last_id_ == 0) last_id_ = kFirstGlobalMessageNumber | random.generate_u64() >> 2;
+}
+
 void CellSender::send_message(MonotonicTime now, sip::FlowMessage message) {
   const CellId cell = select_first_cell(now, message);
   if (!message.cells) message.cells = {cell};
@@ -90,13 +95,18 @@ void CellSender::watch_paths(MonotonicTime now, const EndpointId& endpoint,
   }
 }
 
+void CellSender::start_search(std::uint64_t message_number) {
+  const auto entry = lookups_.find(message_number);
+  if (entry != lookups_.end() && !std::exchange(entry->second.is_searching, true)) {
+    changed_ids_.push_back(message_number);
+  }
+}
+
 void CellSender::complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes content) {
-  const LookupId id = ids_by_message_number_.extract(message_number).mapped();
-  const auto entry = lookups_.find(id);
-  if (entry == lookups_.end()) return;
-  entry->second.message_number.reset();
+  const auto entry = lookups_.find(message_number);
+  if (entry == lookups_.end() || !std::exchange(entry->second.is_in_relay, false)) return;
   entry->second.message.content = std::move(content);
-  record_copy_outcome(id, local_cell_, to_cell_outcome(outcome));
+  record_copy_outcome(message_number, local_cell_, to_cell_outcome(outcome));
 }
 
 void CellSender::record_location(const EndpointId& endpoint, CellId cell, bool is_home) {
@@ -167,7 +177,7 @@ void CellSender::check_lookup(MonotonicTime now, LookupId id, Lookup& lookup) {
 
 void CellSender::advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup) {
   const sip::FlowMessage& message = lookup.message;
-  if (lookup.charged_size == 0 && !lookup.message_number) {
+  if (lookup.charged_size == 0 && !lookup.is_in_relay) {
     const std::size_t size = message.content.size() + kLookupOverhead;
     if (content_bytes_.try_acquire(hash_recipient_endpoint(message), size)) {
       lookup.charged_size = size;
@@ -225,23 +235,23 @@ void CellSender::send_copy(MonotonicTime now, LookupId id, Lookup& lookup, Attem
     const auto number = relay_.send_message(now, endpoint, std::move(message.content),
                                             {.timeout = lookup.deadline - now,
                                              .fails_fast = message.fails_fast,
-                                             .priority = message.priority});
+                                             .priority = message.priority,
+                                             .message_number = id});
     if (!number) return record_copy_outcome(id, cell, CellOutcome::kQueueFull);
-    lookup.message_number = *number;
-    ids_by_message_number_.emplace(*number, id);
+    lookup.is_in_relay = true;
     return;
   }
-  const ByteView content = get_content(lookup);
+  const ByteView content = get_content(id, lookup);
   if (client_.connect_cell(now, cell) != CellState::kUnreachable &&
       !std::exchange(lookup.is_reported, true)) {
     output_.report_forwarding(content);
   }
-  client_.send_request(now, cell,
-                       {endpoint, lookup.deadline - kReplyMargin,
-                        DownlinkRequest{message.fails_fast, message.priority, content}},
-                       relay_.find_identity(endpoint), [this, id, cell](const CellReply& reply) {
-                         record_copy_outcome(id, cell, reply.outcome);
-                       });
+  attempt.request_number = client_.send_request(
+      now, cell,
+      {endpoint, lookup.deadline - kReplyMargin,
+       DownlinkRequest{id, message.fails_fast, message.priority, content}},
+      relay_.find_identity(endpoint),
+      [this, id, cell](const CellReply& reply) { record_copy_outcome(id, cell, reply.outcome); });
 }
 
 void CellSender::send_query(MonotonicTime now, LookupId id, const Lookup& lookup, Attempt& attempt,
@@ -265,7 +275,10 @@ void CellSender::record_copy_outcome(LookupId id, CellId cell, CellOutcome outco
   const auto entry = lookups_.find(id);
   if (entry == lookups_.end()) return;
   Lookup& lookup = entry->second;
+  if (outcome == CellOutcome::kSearching) return start_search(id);
+  Attempt& attempt = *std::ranges::find(lookup.attempts, cell, &Attempt::cell);
   if (outcome == CellOutcome::kSuccess) {
+    attempt.activity = Activity::kIdle;
     record_location(lookup.message.key.endpoint, cell, cell == lookup.message.cells->home);
     return finish_lookup(id, lookup, SendOutcome::kAcknowledged);
   }
@@ -273,11 +286,10 @@ void CellSender::record_copy_outcome(LookupId id, CellId cell, CellOutcome outco
   const bool is_unknown = outcome == CellOutcome::kUnknown;
   const bool is_listed_home =
       cell == lookup.message.cells->home && map_->find_cell(cell) != nullptr;
-  *std::ranges::find(lookup.attempts, cell, &Attempt::cell) = {
-      .cell = cell,
-      .is_exhausted = !is_unknown,
-      .is_cut_off =
-          outcome == CellOutcome::kNoTrunk || (outcome == CellOutcome::kNoLink && is_listed_home)};
+  attempt = {.cell = cell,
+             .is_exhausted = !is_unknown,
+             .is_cut_off = outcome == CellOutcome::kNoTrunk ||
+                           (outcome == CellOutcome::kNoLink && is_listed_home)};
   lookup.may_have_arrived |= is_unknown;
   if (outcome == CellOutcome::kRefused || outcome == CellOutcome::kQueueFull)
     lookup.refusal = outcome;
@@ -300,18 +312,25 @@ void CellSender::record_query_outcome(LookupId id, CellId cell, QueryScope scope
 }
 
 void CellSender::finish_lookup(LookupId id, Lookup& lookup, std::optional<SendOutcome> outcome) {
-  if (lookup.message_number) lookup.message.content = copy_bytes(get_content(lookup));
+  const bool is_in_relay = lookup.is_in_relay;
+  for (const Attempt& attempt : lookup.attempts) {
+    if (attempt.activity != Activity::kSending) continue;
+    client_.cancel_request(attempt.cell, attempt.request_number, {lookup.message.key.endpoint, id});
+  }
+  if (is_in_relay) lookup.message.content = copy_bytes(get_content(id, lookup));
   if (lookup.charged_size != 0) {
     content_bytes_.release(hash_recipient_endpoint(lookup.message), lookup.charged_size);
   }
   sip::FlowMessage message = std::move(lookup.message);
   lookups_.erase(id);
+  // Within a call of the Relay, the message has already left it.
+  if (is_in_relay) relay_.cancel_message(message.key.endpoint, id);
   output_.complete_downlink(message.key, outcome, std::move(message.content));
 }
 
-ByteView CellSender::get_content(const Lookup& lookup) {
-  if (!lookup.message_number) return lookup.message.content;
-  return relay_.get_pending_message(lookup.message.key.endpoint, *lookup.message_number);
+ByteView CellSender::get_content(LookupId id, const Lookup& lookup) {
+  if (!lookup.is_in_relay) return lookup.message.content;
+  return relay_.get_pending_message(lookup.message.key.endpoint, id);
 }
 
 }  // namespace sigedge::gateway

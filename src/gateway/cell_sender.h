@@ -31,20 +31,24 @@ class CellSenderOutput {
 
 // Sends the core's messages to phones in any cell. A message goes to the likeliest cell. If that
 // fails or is late, the other candidates are only asked, all at once, and those that have the
-// endpoint get a copy. A cell that cannot be asked thus leaves "not sent" true (P5). A phone takes
-// copies from two cells like those from two gateways. It performs no I/O and reads no clock.
+// endpoint get a copy. A cell that cannot be asked thus leaves "not sent" true (P5). All copies
+// have one number, by which the phone delivers only the first (I8). It performs no I/O and reads no
+// clock.
 class CellSender {
  public:
   CellSender(Relay& relay, CellClient& client, PresenceQueries& presence, CellSenderOutput& output);
 
   // Precedes any other call.
   void set_cell_map(std::shared_ptr<const CellMap> map);
+  // Precedes send_message(). Later calls have no effect.
+  void seed_numbers(RandomSource& random);
   // Leads to one complete_downlink().
   void send_message(MonotonicTime now, sip::FlowMessage message);
   // As Relay::watch_paths(), in the other cells that may serve `endpoint`.
   void watch_paths(MonotonicTime now, const EndpointId& endpoint, const sip::RecipientCells& cells);
 
-  // These two do not call the Relay. The first requires a number that this object has got from it.
+  // These three do not call the Relay. The first two are its outputs.
+  void start_search(std::uint64_t message_number);
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes content);
   // `cell` has heard the phone. `is_home` says that a token of its flow names that cell.
   void record_location(const EndpointId& endpoint, CellId cell, bool is_home);
@@ -57,21 +61,21 @@ class CellSender {
   [[nodiscard]] bool has_lookups() const { return !lookups_.empty(); }
 
  private:
-  using LookupId = std::uint64_t;
+  using LookupId = std::uint64_t;  // The message's number.
 
   enum class Activity : std::uint8_t { kIdle, kFound, kQuerying, kSending };
 
   struct Attempt {
     CellId cell{};
     Activity activity{};
-    bool is_exhausted = false;  // It has failed in a way that only time can change.
-    bool is_cut_off = false;    // It may have the endpoint, and cannot tell.
+    bool is_exhausted = false;         // It has failed in a way that only time can change.
+    bool is_cut_off = false;           // It may have the endpoint, and cannot tell.
+    std::uint64_t request_number = 0;  // Of a copy for another cell.
   };
 
   struct Lookup {
-    // Its content is in the Relay while `message_number` is set. Its `cells` are always set.
-    sip::FlowMessage message;
-    std::optional<std::uint64_t> message_number;
+    sip::FlowMessage message;  // Its `cells` are always set.
+    bool is_in_relay = false;  // Which then has the content.
     MonotonicTime deadline;
     absl::InlinedVector<Attempt, 4> attempts;
     std::size_t charged_size = 0;  // In `content_bytes_`.
@@ -94,7 +98,7 @@ class CellSender {
   void record_copy_outcome(LookupId id, CellId cell, CellOutcome outcome);
   void record_query_outcome(LookupId id, CellId cell, QueryScope scope, CellOutcome outcome);
   void finish_lookup(LookupId id, Lookup& lookup, std::optional<SendOutcome> outcome);
-  ByteView get_content(const Lookup& lookup);
+  ByteView get_content(LookupId id, const Lookup& lookup);
 
   Relay& relay_;
   CellClient& client_;
@@ -104,7 +108,6 @@ class CellSender {
   CellId local_cell_{};
   absl::flat_hash_map<LookupId, Lookup> lookups_;
   LookupId last_id_ = 0;
-  absl::flat_hash_map<std::uint64_t, LookupId> ids_by_message_number_;
   using Check = std::pair<MonotonicTime, LookupId>;
   std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
   std::vector<LookupId> changed_ids_;

@@ -37,6 +37,10 @@ void CellServer::handle_message(MonotonicTime now, CellLinkId link_id,
   } else if (const auto* request = std::get_if<CellRequest>(&*message)) {
     ++request_count_;
     serve_request(now, {link_id, request->number}, *request);
+  } else if (const auto* notice = std::get_if<CancelNotice>(&*message)) {
+    if (downlinks_.contains(notice->message_number)) {
+      relay_.cancel_message(notice->endpoint, notice->message_number);
+    }
   } else if (std::holds_alternative<LinkPing>(*message)) {
     send_status(now, link_id);
   }
@@ -65,6 +69,11 @@ bool CellServer::try_complete_send(std::uint64_t message_number, SendOutcome out
   const auto entry = downlinks_.extract(message_number);
   if (entry) send_reply(entry.mapped(), to_cell_outcome(outcome));
   return !entry.empty();
+}
+
+void CellServer::report_search(std::uint64_t message_number) {
+  const auto entry = downlinks_.find(message_number);
+  if (entry != downlinks_.end()) send_reply(entry->second, CellOutcome::kSearching);
 }
 
 void CellServer::complete_uplink(const MessageKey& key, CellOutcome outcome, CoreNodeId core_node) {
@@ -115,6 +124,10 @@ void CellServer::serve_request(MonotonicTime now, const Requester& requester,
 void CellServer::serve_downlink(MonotonicTime now, const Requester& requester,
                                 const CellRequest& request) {
   const auto& body = std::get<DownlinkRequest>(request.body);
+  // The link of the earlier copy has failed.
+  if (const auto entry = downlinks_.find(body.message_number); entry != downlinks_.end()) {
+    return send_reply(std::exchange(entry->second, requester), CellOutcome::kUnknown);
+  }
   if (body.priority != MessagePriority::kNormal && !level_.admits_all() &&
       !level_.admits(
           classifier_.classify_message(now, relay_.find_identity(request.endpoint), body.priority),
@@ -125,7 +138,8 @@ void CellServer::serve_downlink(MonotonicTime now, const Requester& requester,
       relay_.send_message(now, request.endpoint, copy_bytes(body.content),
                           {.timeout = std::min(request.deadline - now, timing::kSendTimeout),
                            .fails_fast = body.fails_fast,
-                           .priority = body.priority});
+                           .priority = body.priority,
+                           .message_number = body.message_number});
   if (!number) return send_reply(requester, CellOutcome::kQueueFull);
   downlinks_.emplace(*number, requester);
 }

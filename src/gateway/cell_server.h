@@ -40,8 +40,9 @@ class CellServer {
   void handle_close(CellLinkId link_id) { links_.erase(link_id); }
   void handle_tick(const LinkStatus& status);
 
-  // None of these three calls the Relay. The first returns whether the message was another cell's.
+  // None of these four calls the Relay. The first returns whether the message was another cell's.
   bool try_complete_send(std::uint64_t message_number, SendOutcome outcome);
+  void report_search(std::uint64_t message_number);
   void complete_uplink(const MessageKey& key, CellOutcome outcome, CoreNodeId core_node);
   void report_path(const EndpointId& endpoint);
 

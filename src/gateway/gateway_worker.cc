@@ -34,7 +34,7 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       relay_(random, *this, options_.id, options_.zone, options_.retransmission_limit),
       cells_(static_cast<std::uint64_t>(make_gateway_id(options_.id.process_id)) +
                  options_.id.worker_index,
-             relay_, metrics, output.get_cell_links(), *this),
+             random, relay_, metrics, output.get_cell_links(), *this),
       rules_(options_.sip, std::move(key_ring), options_.id.worker_index),
       pool_(options_.sip.core_transport, *this),
       probes_(options_.sip, options_.probe_secret, options_.sip_port, options_.id),

@@ -176,6 +176,9 @@ class GatewayWorker final : private RelayOutput,
   void report_transmission(std::uint64_t message_number, ByteView message) override;
   void report_path(const PathReport& path) override;
   void resume_pushed_calls(const EndpointId& endpoint) override;
+  void report_search(std::uint64_t message_number) override {
+    cells_.report_search(message_number);
+  }
   void report_presence(std::uint32_t query_number, bool is_present) override {
     cells_.get_presence_queries().record_report(query_number, is_present);
   }

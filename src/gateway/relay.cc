@@ -434,8 +434,10 @@ void Relay::handle_presence(ProxyId proxy_id, PresenceReport report) {
   } else if (report.query_number == 0) {
     sender_.count_discarded_copy(endpoint, report.discarded_message_number);
     sender_.skip_route(now_, endpoint, proxy_id);
-    if (locator_.rank_proxies(now_, endpoint).proxies.empty())
+    if (locator_.rank_proxies(now_, endpoint).proxies.empty()) {
       locator_.start_search(now_, endpoint);
+      output_.report_search(report.discarded_message_number);
+    }
   }
 }
 

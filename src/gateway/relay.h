@@ -58,6 +58,8 @@ class RelayOutput : public TrunkOutput {
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
   virtual void report_path(const PathReport& /*path*/) {}
+  // Every likely proxy has discarded its copy of the message, and the others are being asked.
+  virtual void report_search(std::uint64_t /*message_number*/) {}
   virtual void report_presence(std::uint32_t /*query_number*/, bool /*is_present*/) {}
 };
 
@@ -108,7 +110,10 @@ class Relay final : private SenderLink {
   std::size_t query_presence(MonotonicTime now, const PresenceQuery& query, QueryScope scope) {
     return locator_.send_queries(now, query, scope);
   }
-  // Requires that complete_send() has yet to report `message_number`.
+  // These two are as in MessageSender.
+  void cancel_message(const EndpointId& endpoint, std::uint64_t message_number) {
+    sender_.cancel_message(endpoint, message_number);
+  }
   [[nodiscard]] ByteView get_pending_message(const EndpointId& endpoint,
                                              std::uint64_t message_number) {
     return sender_.get_content(endpoint, message_number);

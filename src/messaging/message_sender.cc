@@ -66,9 +66,12 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
                                                              const SendOptions& options) {
   if (content.empty() || content.size() > kMaxMessageSize) return SendError::kInvalidSize;
   if (content.size() + kPendingMessageOverhead > available_bytes_) return SendError::kQueueFull;
+  if (options.message_number && find_message(peer, *options.message_number) != nullptr) {
+    return SendError::kQueueFull;
+  }
   available_bytes_ -= content.size() + kPendingMessageOverhead;
 
-  const std::uint64_t number = ++last_number_;
+  const std::uint64_t number = options.message_number ? *options.message_number : ++last_number_;
   PeerMessages& peer_messages = peers_[peer];
   PendingMessage& message = peer_messages.messages[number];
   message.peer_messages = &peer_messages;
@@ -231,6 +234,11 @@ void MessageSender::resend_overdue_messages(MonotonicTime now, const EndpointId&
     message.tried_proxies.clear();
     try_next_routes(now, message, link_.get_routes(now, peer));
   });
+}
+
+void MessageSender::cancel_message(const EndpointId& peer, std::uint64_t message_number) {
+  PendingMessage* message = find_message(peer, message_number);
+  if (message != nullptr) finish_message(*message, SendOutcome::kTimedOut);
 }
 
 void MessageSender::abandon_messages(const EndpointId& peer) {

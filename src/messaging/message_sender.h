@@ -114,9 +114,10 @@ class MessageSender {
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& peer,
                                                 Bytes&& content, const SendOptions& options = {});
 
-  // Requires that the message is pending.
+  // Is empty unless the message is pending.
   [[nodiscard]] ByteView get_content(const EndpointId& peer, std::uint64_t message_number) {
-    return find_message(peer, message_number)->content;
+    const PendingMessage* message = find_message(peer, message_number);
+    return message != nullptr ? ByteView(message->content) : ByteView();
   }
 
   // Returns a number that no message will have.
@@ -139,6 +140,8 @@ class MessageSender {
   // Sends at once, through the best route, the messages for `peer` that are unsent or have timed
   // out.
   void resend_overdue_messages(MonotonicTime now, const EndpointId& peer);
+  // Completes the message, if it is pending, with SendOutcome::kTimedOut.
+  void cancel_message(const EndpointId& peer, std::uint64_t message_number);
   // Completes every message for `peer`, with SendOutcome::kUnreachable if no proxy forwarded it.
   void abandon_messages(const EndpointId& peer);
   // Completes with SendOutcome::kNoTrunk the messages for `peer` that have SendOptions::fails_fast,

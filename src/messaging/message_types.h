@@ -20,6 +20,10 @@ inline bool erase_proxy(ProxyIdList& proxies, ProxyId proxy_id) {
   return true;
 }
 
+// A number from this one upward names a message for a phone in all cells, whose copies have
+// different senders and deadlines.
+inline constexpr std::uint64_t kFirstGlobalMessageNumber = std::uint64_t{1} << 63;
+
 struct SendOptions {
   // No receiver accepts the message after this time. At most timing::kSendTimeout.
   Duration timeout = timing::kSendTimeout;
@@ -31,6 +35,8 @@ struct SendOptions {
   // The first transmission waits until the peer's previous message with this key has ended, for at
   // most MessageSender::kMaxOrderingDelay.
   std::optional<std::uint64_t> ordering_key;
+  // At least kFirstGlobalMessageNumber. By default, the sender assigns its next number.
+  std::optional<std::uint64_t> message_number;
 };
 
 // Why a message was refused when it was submitted.

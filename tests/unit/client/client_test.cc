@@ -60,6 +60,21 @@ TEST_F(ClientTest, SendsEachMessageThroughTwoOfItsThreeRoutes) {
   EXPECT_LE(count_primary_keepalives(10s), 1);
 }
 
+TEST_F(ClientTest, DeliversOneOfTwoCellsCopiesOfAMessage) {
+  connect_phone();
+  for (const std::uint64_t number : {kFirstGlobalMessageNumber, std::uint64_t{1}}) {
+    for (const std::uint64_t sender_instance : {1, 2}) {
+      send_unprompted(proxies[0], {FragmentFrame{{sender_instance, number},
+                                                 get_cluster_time() + kSendTimeout,
+                                                 0,
+                                                 1,
+                                                 to_byte_view("x")}});
+      run_for(9s);
+    }
+  }
+  EXPECT_EQ(delivered_count, 1 + 2);
+}
+
 TEST_F(ClientTest, SendsOneCopyWithoutStandby) {
   keepalive_policy.has_standby = false;
   connect_phone();

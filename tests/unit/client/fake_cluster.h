@@ -113,6 +113,7 @@ class FakeCluster : private ClientOutput {
   RouteReportFrame latest_report;
   int mtu_probe_count = 0;
   ClusterTime latest_message_deadline;
+  int delivered_count = 0;
   [[nodiscard]] ClusterTime get_cluster_time() const {
     return ClusterTime(scheduler_.get_time() + 24h);
   }
@@ -122,7 +123,7 @@ class FakeCluster : private ClientOutput {
                      ByteView datagram) override;
   void replace_udp_sockets() override { is_udp_port_blocked = false; }
   void start_handshake(const HandshakeRequest& request) override;
-  void deliver_message(ByteView /*message*/) override {}
+  void deliver_message(ByteView /*message*/) override { ++delivered_count; }
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
   void add_proxy();

@@ -21,7 +21,12 @@ class CellDeployment {
   static constexpr std::size_t kRegionCount = 3;
   static constexpr Duration kLinkDelay = 40ms;
 
-  enum class Phone : std::uint8_t { kAbsent, kPresent, kSilent };
+  enum class Phone : std::uint8_t {
+    kAbsent,
+    kPresent,
+    kSilent,
+    kStale,  // The proxy discards messages, but answers a query as present.
+  };
 
   struct Received {
     std::string text;
@@ -241,6 +246,7 @@ class CellDeployment {
   std::vector<Received> phone_input_;
   std::vector<Received> core_input_;
   std::vector<Received> link_requests_;
+  std::set<std::uint64_t> message_numbers_;  // Of the fragments that reached a proxy.
   std::size_t link_queue_size_ = 0;
   CellLinkId last_link_id_ = 0;
 
@@ -297,8 +303,10 @@ class CellDeployment {
     if (const auto* ack = find_frame<AckFrame>(frames))
       acknowledged_number_ = ack->message_id.number;
     const auto* fragment = find_frame<FragmentFrame>(frames);
-    if (fragment == nullptr || phone == Phone::kSilent) return;
-    if (phone == Phone::kAbsent || relayed->endpoint != endpoint_) {
+    if (fragment == nullptr) return;
+    message_numbers_.insert(fragment->message_id.number);
+    if (phone == Phone::kSilent) return;
+    if (phone != Phone::kPresent || relayed->endpoint != endpoint_) {
       return send_from_proxy(gateway, make_absence_report(*relayed));
     }
     phone_input_.push_back(

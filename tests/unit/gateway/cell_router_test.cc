@@ -186,6 +186,30 @@ TEST_F(CellRouterTest, RingsAGuestWhoseHomeStillHasItsFlow) {
   EXPECT_THAT(list_core_input(), testing::Each(testing::StartsWith("100 sent")));
 }
 
+TEST_F(CellRouterTest, GivesAllCopiesOneNumberAndCancelsTheOthersAtTheFirstAck) {
+  start_cells();
+  for (const std::size_t cell : {0, 1, 2}) {
+    phones_ = {Phone::kSilent, Phone::kPresent, Phone::kAbsent};
+    send_request("MESSAGE", cell, 0, 1s);
+    phones_[0] = Phone::kPresent;
+    advance_time(10s);
+  }
+  EXPECT_THAT(list_phone_input(), ElementsAre("MESSAGE in 1", "MESSAGE in 1", "MESSAGE in 1"));
+  EXPECT_THAT(
+      message_numbers_,
+      testing::AllOf(testing::SizeIs(3), testing::Each(testing::Ge(kFirstGlobalMessageNumber))));
+}
+
+TEST_F(CellRouterTest, AsksThePartnerAsSoonAsTheHomesProxiesDiscardAMessage) {
+  start_cells();
+  phones_ = {Phone::kStale, Phone::kPresent, Phone::kAbsent};
+  for (const std::size_t cell : {0, 1, 2}) {
+    send_request("INVITE", cell, 0);
+    EXPECT_LT(get_phone_delay(), 5 * kLinkDelay + 20ms);
+  }
+  EXPECT_EQ(phone_input_.size(), 3U);
+}
+
 TEST_F(CellRouterTest, RingsAPhoneThatHasReturnedFromThePartner) {
   start_cells();
   phones_[1] = Phone::kPresent;
