@@ -161,22 +161,28 @@ void ConnectionWorker::dispatch_request(ConnectionId connection_id, std::optiona
 
 void ConnectionWorker::handle_reads(ConnectionId connection_id, const Request& request,
                                     const ReadRequest& reads) {
-  if (auto records = storage_.read_resident_records(reads.flow_ids)) {
-    const std::shared_ptr<const ReplicaSnapshot> snapshot = snapshot_.get_value();
-    ReadReply reply = make_read_reply(*snapshot, request.map_version, reads, *std::move(records));
-    count_reads(reply);
-    return send_reply(connection_id, encode_reply({snapshot->get_map_version(), request.sent_at,
-                                                   std::move(reply)}));
+  std::vector<std::optional<SealedRecord>> records = storage_.read_resident_records(reads.flow_ids);
+  ReadRequest resident;
+  bool is_part_open = false;  // Whether the last of `reads_` is of this request.
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    ReadRequest* part = &resident;
+    if (!records[index]) {
+      if (read_record_count_ == kMaxReadsPerTask) flush_reads();
+      if (!std::exchange(is_part_open, true) || reads_.empty())
+        reads_.push_back({connection_id, {request.map_version, request.sent_at, ReadRequest()}});
+      part = &std::get<ReadRequest>(reads_.back().request.body);
+      ++read_record_count_;
+    }
+    part->ids.push_back(reads.ids[index]);
+    part->flow_ids.push_back(reads.flow_ids[index]);
   }
-  for (std::size_t offset = 0; offset < reads.ids.size(); offset += kMaxReadsPerTask) {
-    const std::size_t count = std::min(kMaxReadsPerTask, reads.ids.size() - offset);
-    const auto ids = std::span(reads.ids).subspan(offset, count);
-    const auto flow_ids = std::span(reads.flow_ids).subspan(offset, count);
-    ReadRequest part{{ids.begin(), ids.end()}, {flow_ids.begin(), flow_ids.end()}};
-    if (read_record_count_ + count > kMaxReadsPerTask) flush_reads();
-    reads_.push_back({connection_id, {request.map_version, request.sent_at, std::move(part)}});
-    read_record_count_ += count;
-  }
+  if (resident.ids.empty()) return;
+  std::erase(records, std::nullopt);
+  const std::shared_ptr<const ReplicaSnapshot> snapshot = snapshot_.get_value();
+  ReadReply reply = make_read_reply(*snapshot, request.map_version, resident, std::move(records));
+  count_reads(reply);
+  send_reply(connection_id,
+             encode_reply({snapshot->get_map_version(), request.sent_at, std::move(reply)}));
 }
 
 void ConnectionWorker::submit_queries(std::vector<ReceivedRequest> queries) {

@@ -34,6 +34,7 @@ class ConnectionWorker {
 
   void add_connection(ConnectionId connection_id, net::FileDescriptor socket);
   void post_reply(ConnectionId connection_id, Bytes message);
+  [[nodiscard]] net::LoopThread& get_thread() { return thread_; }
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
 
  private:

@@ -50,6 +50,11 @@ Result<std::vector<std::optional<SealedRecord>>> DiskStorage::read_records(
                            });
 }
 
+std::vector<std::optional<SealedRecord>> DiskStorage::read_resident_records(
+    std::span<const FlowId> flow_ids) const {
+  return recent_records_.find_records(flow_ids);
+}
+
 Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
                                                            std::size_t max_count) const {
   std::vector<SealedRecord> records;
@@ -66,6 +71,7 @@ void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
   commit_thread_.get_loop().post([this, commit = std::move(commit)] {
     const MonotonicTime started_at = net::read_monotonic_time();
     const bool is_durable = run_commit(*commit);
+    if (is_durable) recent_records_.add_commit(commit);
     on_commit_(is_durable, net::read_monotonic_time() - started_at);
   });
 }

@@ -4,6 +4,7 @@
 
 #include "net/loop_thread.h"
 #include "store/disk_options.h"
+#include "store/recent_records.h"
 #include "store/record_database.h"
 
 namespace sigedge::store {
@@ -19,9 +20,9 @@ class DiskStorage final : public Storage {
 
   [[nodiscard]] Result<std::vector<std::optional<SealedRecord>>> read_records(
       std::span<const FlowId> flow_ids) const override;
-  [[nodiscard]] auto read_resident_records(std::span<const FlowId> flow_ids) const {
-    return database_->read_resident_records(flow_ids);
-  }
+  // As read_records(), but never waits for the disk. An element is empty unless it is in memory.
+  [[nodiscard]] std::vector<std::optional<SealedRecord>> read_resident_records(
+      std::span<const FlowId> flow_ids) const;
   [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(const FlowId& first,
                                                               std::size_t max_count) const override;
   [[nodiscard]] bool has_read_error() const override { return failed_repeat_count_ > 0; }
@@ -51,6 +52,7 @@ class DiskStorage final : public Storage {
   mutable SharedValue<Read> failed_read_;  // Empty unless a read has had an I/O error.
   std::atomic<int> failed_repeat_count_ = 0;
   std::atomic<std::uint64_t> free_byte_count_ = UINT64_MAX;
+  RecentRecords recent_records_;
   FlowId scrub_position_;
   net::LoopThread commit_thread_{"store-commit"};
   net::LoopThread scrub_thread_{"store-scrub"};

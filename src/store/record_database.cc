@@ -220,24 +220,6 @@ DatabaseResult<std::vector<std::optional<SealedRecord>>> RecordDatabase::read_re
   return records;
 }
 
-std::optional<std::vector<std::optional<SealedRecord>>> RecordDatabase::read_resident_records(
-    std::span<const FlowId> flow_ids) const {
-  const std::shared_ptr<const Segments> segments = segments_.get_value();
-  rocksdb::ReadOptions options;
-  options.read_tier = rocksdb::kBlockCacheTier;
-  std::vector<std::optional<SealedRecord>> records;
-  for (const FlowId& flow_id : flow_ids) {
-    const auto& segment = (*segments)[get_segment(flow_id)];
-    rocksdb::PinnableSlice value;
-    // For a key that may be in a file, RocksDB can report success and an empty value.
-    if (!segment || !database_->Get(options, segment.get(), to_slice(flow_id.bytes), &value).ok() ||
-        value.empty())
-      return std::nullopt;
-    records.emplace_back(decode_stored_record(flow_id, value));
-  }
-  return records;
-}
-
 DatabaseResult<> RecordDatabase::scan_records(
     const FlowId& first, const std::function<bool(SealedRecord&)>& visit_record) const {
   const std::shared_ptr<const Segments> segments = segments_.get_value();

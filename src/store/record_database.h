@@ -45,9 +45,6 @@ class RecordDatabase {
   [[nodiscard]] DatabaseResult<StoredState> load_state() const;
   [[nodiscard]] DatabaseResult<std::vector<std::optional<SealedRecord>>> read_records(
       std::span<const FlowId> flow_ids) const;
-  // As read_records(), but never waits for the disk. Returns nothing unless all are in memory.
-  [[nodiscard]] std::optional<std::vector<std::optional<SealedRecord>>> read_resident_records(
-      std::span<const FlowId> flow_ids) const;
   // Visits the records from `first` on, in order, until `visit_record` returns false.
   DatabaseResult<> scan_records(const FlowId& first,
                                 const std::function<bool(SealedRecord&)>& visit_record) const;

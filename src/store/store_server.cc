@@ -7,8 +7,8 @@ namespace sigedge::store {
 namespace {
 
 constexpr std::size_t kMaxForwardedBytes = std::size_t{32} << 20;
-// A worker gets so many before the next gets any, because its requests share wake-ups.
-constexpr std::size_t kConnectionsPerWorker = 128;
+// A worker gets so many before the next gets any, because each busy loop costs a system call.
+constexpr std::size_t kConnectionsPerWorker = 8;
 // Shared storage can fail briefly, which is the more likely cause if a peer is degraded too.
 constexpr int kMaxReadRepeatCount = 60;
 constexpr int kMaxReadRepeatCountWithDegradedPeer = 90;
@@ -71,6 +71,9 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                           readers_, writes_, metrics_,
                           std::bind_front(&StoreServer::forward_requests, this));
   }
+  std::vector<net::LoopThread*> threads;
+  for (ConnectionWorker& worker : workers_) threads.push_back(&worker.get_thread());
+  if (threads.size() > 1) worker_group_.emplace(threads);
 }
 
 void StoreServer::add_connection(net::FileDescriptor socket) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "control/control_client.h"
+#include "net/loop_group.h"
 #include "service/node.h"
 #include "store/config.h"
 #include "store/connection_worker.h"
@@ -75,6 +76,7 @@ class StoreServer final : private ReplicaOutput {
   ReaderPool readers_;
   WriteBatcher writes_;
   std::deque<ConnectionWorker> workers_;  // A connection ID modulo their count selects one.
+  std::optional<net::LoopGroup> worker_group_;
 };
 
 }  // namespace sigedge::store

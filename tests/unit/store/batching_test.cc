@@ -1,6 +1,7 @@
 // Operations share packets and commits under load, and do not wait without it.
 #include <gtest/gtest.h>
 
+#include "store/recent_records.h"
 #include "store/write_batcher.h"
 #include "unit/store/test_cluster.h"
 
@@ -44,6 +45,24 @@ TEST_F(WriteBatcherTest, RefusesWritesPastItsLimit) {
   EXPECT_FALSE(batcher_.add_write(net::read_monotonic_time(), make_write(0)));
   loop_.run_once();
   add_writes(1);
+}
+
+TEST(RecentRecordsTest, KeepsTheLatestCommitsUntilASegmentExpires) {
+  const auto make_commit = [](std::uint64_t first_number, std::size_t count) {
+    auto commit = std::make_shared<Commit>();
+    while (commit->records.size() < count)
+      commit->records.push_back(make_test_record(first_number + commit->records.size()));
+    return commit;
+  };
+  using Records = std::vector<std::optional<SealedRecord>>;
+  const std::array flow_ids{make_test_record(0).flow_id, make_test_record(1).flow_id};
+  RecentRecords recent;
+  recent.add_commit(make_commit(0, 1));
+  EXPECT_EQ(recent.find_records(flow_ids), (Records{make_test_record(0), std::nullopt}));
+  recent.add_commit(make_commit(1, RecentRecords::kMaxRecordCount));
+  EXPECT_EQ(recent.find_records(flow_ids), (Records{std::nullopt, make_test_record(1)}));
+  recent.add_commit(std::make_shared<Commit>(Commit{.expired_segment = 0}));
+  EXPECT_EQ(recent.find_records(flow_ids), Records(2));
 }
 
 class BatchingTest : public testing::Test, public TestCluster {

@@ -60,15 +60,6 @@ class RecordDatabaseTest : public testing::Test {
 };
 
 // The key of its first digest is also the start of a deleted range.
-TEST_F(RecordDatabaseTest, ResidentReadReturnsNothingForARecordThatIsAbsentOrInAFile) {
-  const SealedRecord record = write_records(1, kTestStartTime).records[0];
-  const std::array flow_ids = {record.flow_id, make_test_record(1).flow_id};
-  EXPECT_EQ(database->read_resident_records(std::span(flow_ids).first(1)).value()[0], record);
-  EXPECT_FALSE(database->read_resident_records(flow_ids));
-  ASSERT_TRUE(reopen_database());
-  EXPECT_FALSE(database->read_resident_records(std::span(flow_ids).first(1)));
-}
-
 TEST_F(RecordDatabaseTest, KeepsDigestsOfFirstSlotOfSegment) {
   constexpr Duration kSegmentDuration = kSlotsPerSegment * kCreationSlotDuration;
   const Commit commit =
