@@ -41,7 +41,7 @@ void AccessNetwork::attach_phone(const Host& phone) {
   AccessLink& link = links_.emplace_back(AccessLink{
       .nat = Nat(random.choose_value({kNone, kPortRestricted, kSymmetric}), phone.address.ip,
                  parameters.nat_timeout),
-      .one_way_delay = parameters.has_many_phones()
+      .one_way_delay = parameters.has_many_phones() || parameters.profile == Profile::kRegion
                            ? random.generate_duration(10ms, 150ms)
                            : random.choose_value<Duration>({5ms, 25ms, 25ms, 100ms, 350ms})});
   if (!random.generate_bool(parameters.small_mtu_percent)) return;
@@ -134,7 +134,8 @@ void AccessNetwork::transmit_datagram(const Packet& packet) {
     return world_.trace_packet("over the path MTU", packet);
   }
 
-  Duration delay = link.one_way_delay + impairment.added_delay;
+  Duration delay =
+      link.one_way_delay + impairment.added_delay + get_region_delay(phone, *packet.proxy);
   inject_copies(packet, delay);
   if (random.generate_bool(faults.loss)) return world_.trace_packet("lost", packet);
   if (random.generate_bool(faults.delay)) {

@@ -27,12 +27,13 @@ void ControlPlane::remove_registration(Host& host) {
   notify_watchers();
 }
 
-void ControlPlane::write_partition_map(const PartitionMap& map) {
-  if (partition_map_ && map.version != partition_map_->version + 1) return;
+void ControlPlane::write_partition_map(const PartitionMap& map, CellId cell_id) {
+  auto& current = partition_maps_.at(static_cast<std::size_t>(cell_id));
+  if (current && map.version != current->version + 1) return;
   world_.scheduler.write_trace("partition map: version={} store_count={}", map.version,
                                map.nodes.size());
-  if (partition_map_) world_.count_event("partition map change");
-  partition_map_ = std::make_shared<PartitionMap>(map);
+  if (current) world_.count_event("partition map change");
+  current = std::make_shared<PartitionMap>(map);
   world_.store_checker.check_durability("I12");
   notify_watchers();
 }
@@ -59,21 +60,22 @@ void ControlPlane::disconnect_host(Host& host, Duration duration) {
   });
 }
 
-std::vector<ProxyMember> ControlPlane::list_proxies() const {
+std::vector<ProxyMember> ControlPlane::list_proxies(CellId cell_id) const {
   std::vector<ProxyMember> members;
   for (const auto& [index, member] : proxies_) {
     const Host& proxy = world_.get_hosts(Role::kProxy)[index];
-    if (!disconnected_hosts_.contains(&proxy)) members.push_back(member);
+    if (proxy.cell_id == cell_id && !disconnected_hosts_.contains(&proxy))
+      members.push_back(member);
   }
   return members;
 }
 
 // The port of a trunk address is the worker's index.
-std::vector<GatewayMember> ControlPlane::list_gateways() const {
+std::vector<GatewayMember> ControlPlane::list_gateways(CellId cell_id) const {
   std::vector<GatewayMember> members;
   for (const std::size_t index : gateways_) {
     const Host& gateway = world_.get_hosts(Role::kGateway)[index];
-    if (disconnected_hosts_.contains(&gateway)) continue;
+    if (gateway.cell_id != cell_id || disconnected_hosts_.contains(&gateway)) continue;
     GatewayMember& member = members.emplace_back(GatewayMember{.name = gateway.name});
     for (std::size_t port = 0; port < world_.parameters.gateway_worker_count; ++port) {
       member.trunk_addresses.push_back({gateway.address.ip, static_cast<std::uint16_t>(port)});

@@ -17,7 +17,8 @@ CoreProcess::CoreProcess(World& world, Host& host) : world_(world), host_(host) 
 
 std::size_t CoreProcess::send_message(const Host& phone, std::size_t size) {
   const std::size_t index = world_.message_checker.record_request(host_, phone, size);
-  const std::string token = sip::make_endpoint_token(*world_.key_ring, get_endpoint_id(phone));
+  const std::string token = sip::make_endpoint_token(*world_.key_ring, get_endpoint_id(phone),
+                                                     {phone.cell_id, phone.cell_id});
   transactions_[index] = {
       .request = {.index = index,
                   .body_size = size,

@@ -39,6 +39,30 @@ void DelayChecker::suspend_bound(Duration duration, const Host* core_node) {
   }
 }
 
+void DelayChecker::record_cell_fault(CellId cell_id, Duration duration, bool reaches_phones,
+                                     bool reaches_other_cell) {
+  const Duration now = world_.scheduler.get_time();
+  cell_fault_ = {cell_id, now, now + duration, reaches_phones, reaches_other_cell};
+}
+
+bool DelayChecker::is_exempt_by_cell_fault(const Message& message) const {
+  constexpr Duration kMaxReconnectTime = 3s;
+  if (!cell_fault_) return false;
+  const CellFault& fault = *cell_fault_;
+  const bool is_phone_affected = message.phone->cell_id == fault.cell_id;
+  // An idle phone finds the partner at its next keepalive.
+  if (is_phone_affected && !fault.reaches_phones && message.direction == Direction::kDownlink &&
+      message.sent_at < fault.start + world_.parameters.issuer.keepalive.interval) {
+    return true;
+  }
+  if (message.core_node == nullptr || fault.reaches_other_cell ||
+      message.sent_at >= fault.end + kMaxReconnectTime) {
+    return false;
+  }
+  const bool is_core_affected = message.core_node->cell_id == fault.cell_id;
+  return fault.reaches_phones ? is_core_affected != is_phone_affected : is_core_affected;
+}
+
 void DelayChecker::update_exemptions() {
   for (Message& message : messages_) update_exemption(message);
 }
@@ -70,6 +94,7 @@ bool DelayChecker::has_pending_deadline() const {
 }
 
 void DelayChecker::update_exemption(Message& message) const {
+  if (message.is_pending() && is_exempt_by_cell_fault(message)) message.has_bound = false;
   if (message.is_pending() && message.direction == Direction::kDownlink &&
       world_.route_checker.is_exempt_from_downlink(*message.phone)) {
     message.has_bound = false;

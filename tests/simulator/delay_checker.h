@@ -33,6 +33,10 @@ class DelayChecker {
   // The bound covers no message that is undelivered now, or sent within `duration`. If `core_node`
   // is set, that applies only to the messages from and to it.
   void suspend_bound(Duration duration, const Host* core_node = nullptr);
+  // The cell is lost for `duration`, unless it `reaches_phones`. The bound then omits its core's
+  // messages, and those for its phones until a keepalive interval has passed.
+  void record_cell_fault(CellId cell_id, Duration duration, bool reaches_phones,
+                         bool reaches_other_cell);
   // Call when phones may have lost their last route.
   void update_exemptions();
   // `phone` has moved its messages to TCP, which the failure of one of its two proxies must not
@@ -57,6 +61,15 @@ class DelayChecker {
     [[nodiscard]] bool is_pending() const { return has_bound && !delivered_at; }
   };
 
+  struct CellFault {
+    CellId cell_id{};
+    Duration start{};
+    Duration end{};
+    bool reaches_phones = false;
+    bool reaches_other_cell = false;
+  };
+
+  [[nodiscard]] bool is_exempt_by_cell_fault(const Message& message) const;
   void update_exemption(Message& message) const;
   // Returns the time until the delivery, less the one-way delay.
   [[nodiscard]] Duration compute_added_delay(const Message& message) const;
@@ -65,6 +78,7 @@ class DelayChecker {
 
   World& world_;
   bool is_hitless_ = false;
+  std::optional<CellFault> cell_fault_;
   std::vector<Message> messages_;
   std::map<const Host*, Duration> bound_resumes_at_;  // By core node; null for all messages.
 };

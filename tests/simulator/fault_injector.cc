@@ -13,7 +13,7 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
       unreliable_store_(world.choose_host(Role::kStore)) {}
 
 void FaultInjector::inject_any_fault() {
-  if (random_.generate_bool(15)) return change_membership();
+  if (random_.generate_bool(15) && world_.cells.size() == 1) return change_membership();
   if (random_.generate_bool(20)) return inject_access_fault();
   if (random_.generate_bool(15)) return inject_link_fault();
   if (random_.generate_bool(75)) {
@@ -77,7 +77,7 @@ void FaultInjector::exchange_proxy_addresses() {
   restart_proxies();
   Host* previous = nullptr;
   for (Host& proxy : world_.get_hosts(Role::kProxy)) {
-    if (proxy.is_retired) continue;
+    if (proxy.is_retired || proxy.cell_id != CellId{}) continue;
     if (previous != nullptr) std::swap(previous->address, proxy.address);
     previous = &proxy;
   }

@@ -30,6 +30,8 @@ class FaultInjector {
   void cut_trunk();
   void fail_zone(std::span<const Role> roles);
   void cut_off_zone();  // From the other zones, but not from phones.
+  // A cell crashes, pauses, or is cut off from phones, from the other cell or from both.
+  void fail_cell();
   // Cuts the link between two nodes.
   void cut_one_link();
   // Cuts any set of links between nodes, or makes a gateway read its trunks slowly.

@@ -24,7 +24,7 @@ GatewayProcess::GatewayProcess(World& world, Host& host) : world_(world), host_(
 }
 
 void GatewayProcess::update_view() {
-  const std::vector<GatewayMember> gateways = world_.control_plane.list_gateways();
+  const std::vector<GatewayMember> gateways = world_.control_plane.list_gateways(host_.cell_id);
   for (GatewayThread& worker : workers_) worker.set_gateways(gateways);
 }
 

@@ -24,12 +24,14 @@ GatewayThread::GatewayThread(World& world, Host& host, const gateway::GatewayWor
       worker_(host.read_clock(), options, world.key_ring, world.random, metrics, *this) {
   std::vector<gateway::CoreMember> members;
   for (const Host& node : world.get_hosts(Role::kCore)) {
-    members.push_back({node.address, to_string(node.address)});
+    if (node.cell_id == host.cell_id) members.push_back({node.address, to_string(node.address)});
   }
+  worker_.set_cell_map(prepare_worker_call(), world.get_cell(host).map);
   worker_.set_core_members(prepare_worker_call(), members);
 }
 
 void GatewayThread::accept_stream(Stream& stream) {
+  if (stream.get_peer_host().role == Role::kGateway) return cell_links_.accept_stream(stream);
   const TrunkId trunk_id = trunks_.size();
   trunks_.push_back(&stream);
   stream.on_message = [this, trunk_id](ByteView message) {
@@ -165,7 +167,7 @@ void GatewayThread::check_selection(const Host& node) const {
   };
   if (!is_stable(host_) || !is_stable(node) || is_usable(node)) return;
   for (const Host& other : world_.get_hosts(Role::kCore)) {
-    if (!is_stable(other) || !is_usable(other)) continue;
+    if (other.cell_id != host_.cell_id || !is_stable(other) || !is_usable(other)) continue;
     throw Violation("core pool", "{} selected {}, which failed {} ms ago, instead of {}",
                     host_.name, node.name, node.get_stable_time() / 1ms, other.name);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/gateway_worker.h"
+#include "simulator/cell_links.h"
 #include "simulator/core_connection.h"
 #include "simulator/world.h"
 
@@ -31,6 +32,7 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   void send_response(const sip::ReturnPath& path, gateway::CoreMessage response) override;
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
+  gateway::CellLinkOutput& get_cell_links() override { return cell_links_; }
   // Reads take no simulated time, and the core uses only TCP.
   void discard_datagrams() override {}
   void share_probe_response(const gateway::ProbeResponse& /*response*/) override {}
@@ -50,6 +52,7 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   World& world_;
   Host& host_;
   const std::size_t index_;
+  CellLinks cell_links_{world_, host_, worker_, [this] { return prepare_worker_call(); }};
   gateway::GatewayWorker worker_;
   DeadlineTimer timer_{host_, [this] { handle_timeout(); }};
   bool is_batch_open_ = false;

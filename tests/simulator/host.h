@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/socket_address.h"
+#include "protocol/cell_map.h"
 #include "proxy/address_hint.h"
 #include "simulator/capacity.h"
 #include "simulator/scheduler.h"
@@ -89,6 +90,7 @@ class Host {
   const std::size_t index;  // Among the hosts of its role.
   const std::string name;
   const std::string zone;
+  CellId cell_id{};                                    // Of a phone: its home.
   SocketAddress address;                               // A proxy can return on another proxy's.
   std::multiset<const Host*> blocked_destinations;     // One element per active partition.
   bool is_retired = false;                             // It is leaving, and will not be restarted.
@@ -111,6 +113,11 @@ class Host {
   std::vector<Task> deferred_inputs_;
   std::vector<Task> exit_hooks_;
 };
+
+// Returns what the distance between the regions of two hosts adds to a packet's delay.
+inline Duration get_region_delay(const Host& sender, const Host& receiver) {
+  return sender.cell_id == receiver.cell_id ? 0ms : 40ms;
+}
 
 // Returns the index of the host that has `address`, among the hosts of its role.
 inline std::size_t get_host_index(const SocketAddress& address) {

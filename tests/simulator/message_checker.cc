@@ -80,11 +80,15 @@ void MessageChecker::check_response_at_core(const Host& node, const sip::Message
   if (!get_local_reason(response).empty()) return check_local_response(node, response);
   const std::size_t request_index = find_request(response);
   Message& request = messages_[request_index];
-  if (request.sender != &node || request.response_indexes.empty()) {
+  // A gateway that cannot reach the sender's cell gives the response to its own core.
+  const bool is_redirected =
+      request.sender->cell_id != node.cell_id &&
+      (request.overlaps_gateway_fault || !world_.parameters.has_delivery_bound());
+  if ((request.sender != &node && !is_redirected) || request.response_indexes.empty()) {
     throw Violation("P4", "{} received a response {} to message {} that was not sent to it",
                     node.name, response.status_code, request_index);
   }
-  request.is_answered = true;
+  request.is_answered |= !is_redirected;
   for (const std::size_t index : request.response_indexes) record_delivery(node, index, 0);
 }
 

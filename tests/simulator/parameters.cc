@@ -5,8 +5,8 @@ namespace {
 
 Profile generate_profile(SeededRandom& random) {
   // By Profile. The expensive ones are rare.
-  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {24, 8, 10, 15, 12,
-                                                                          14, 6, 4,  5,  2};
+  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {21, 8, 9, 14, 11, 13,
+                                                                          6,  4, 5, 2,  3,  4};
   std::size_t index = 0;
   for (std::size_t value = random.generate_integer(0, 99); value >= kPercentages[index]; ++index) {
     value -= kPercentages[index];
@@ -99,6 +99,22 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
                                      message_count;
 }
 
+void generate_cell_parameters(SeededRandom& random, Parameters& parameters) {
+  parameters.cell_count = 2;
+  parameters.phone_count = random.generate_integer(2, 8);
+  parameters.cell_clock_difference = random.choose_value<Duration>({0s, 0s, -3s, 3s});
+  if (parameters.profile == Profile::kCells) {
+    parameters.cell_clock_difference *= random.choose_value({1, 5, 20});
+    parameters.long_fault_percent = 30;
+    return;
+  }
+  parameters.issuer.flow_lifetime = 6h;
+  parameters.route_count = 3;
+  parameters.proxy_count = random.choose_value({3, 3, 6});
+  parameters.fault_phase_duration = 3 * parameters.issuer.keepalive.interval + 20s;
+  parameters.long_fault_percent = 80;
+}
+
 }  // namespace
 
 Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile) {
@@ -146,7 +162,9 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
   }
   if (parameters.profile == kControl) generate_control_parameters(random, parameters);
   if (parameters.profile == kAccess) generate_access_parameters(random, parameters);
-  if (parameters.profile == kChaos || parameters.profile == kStore ||
+  if (parameters.profile >= kRegion) generate_cell_parameters(random, parameters);
+  if (parameters.profile == kChaos || parameters.profile == kCells ||
+      parameters.profile == kStore ||
       (parameters.profile == kPartition && random.generate_bool(30))) {
     generate_chaos_parameters(random, parameters);
   }

@@ -21,10 +21,12 @@ enum class Profile : std::uint8_t {
   kAccess,      // The cluster is healthy, and phones' links lose and delay datagrams.
   kRepair,      // As kTakeover, but with many phones, some of which have radio gaps.
   kCongestion,  // Many phones load the cluster to near its limit, and then exceed it for a while.
+  kRegion,      // One of two cells is lost, and returns.
+  kCells,       // As kChaos, with two cells that also fail as a whole.
 };
-inline constexpr auto kProfileNames =
-    std::to_array<std::string_view>({"chaos", "control", "store", "takeover", "membership",
-                                     "partition", "cut", "access", "repair", "congestion"});
+inline constexpr auto kProfileNames = std::to_array<std::string_view>(
+    {"chaos", "control", "store", "takeover", "membership", "partition", "cut", "access", "repair",
+     "congestion", "region", "cells"});
 
 // What happens to the stores' clocks in Profile::kControl, and what ClockChecker then expects.
 enum class ClockHistory : std::uint8_t {
@@ -60,6 +62,9 @@ struct Parameters {
   bool has_transactions = true;
   std::size_t long_fault_percent = 0;  // Of the faults: those that may last the whole phase.
 
+  // Two are each other's partner, in different regions. The counts of nodes are per cell.
+  std::size_t cell_count = 1;
+  Duration cell_clock_difference{};
   std::size_t phone_count = 0;
   int route_count = 3;  // Of each phone.
   std::size_t proxy_count = 0;
@@ -86,7 +91,7 @@ struct Parameters {
   // Whether every message must arrive within 5 s, with no handshake except for renewals (P2).
   [[nodiscard]] bool has_delivery_bound() const {
     return profile == Profile::kTakeover || profile == Profile::kMembership ||
-           profile == Profile::kCut || has_many_phones();
+           profile == Profile::kCut || profile == Profile::kRegion || has_many_phones();
   }
   [[nodiscard]] bool has_many_phones() const {
     return profile == Profile::kRepair || profile == Profile::kCongestion;

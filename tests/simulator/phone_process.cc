@@ -6,10 +6,11 @@ namespace {
 // The TCP and TLS handshakes take two round trips, and the flow request follows.
 constexpr int kOneWayTripsPerRequest = 5;
 
-client::ClientOptions make_client_options(World& world) {
+client::ClientOptions make_client_options(World& world, const Host& phone) {
   client::ClientOptions options{.silence_timeout = world.parameters.silence_timeout};
   for (const Host& proxy : world.get_hosts(Role::kProxy)) {
-    if (!proxy.is_retired) options.proxy_addresses.push_back(proxy.address);
+    if (!proxy.is_retired && proxy.cell_id == phone.cell_id)
+      options.proxy_addresses.push_back(proxy.address);
   }
   return options;
 }
@@ -20,7 +21,7 @@ PhoneProcess::PhoneProcess(World& world, Host& host, bool is_clone)
     : world_(world),
       host_(host),
       is_clone_(is_clone),
-      options_(make_client_options(world)),
+      options_(make_client_options(world, host)),
       client_(options_, world.random, *this),
       timer_(host, [this] { handle_timeout(); }) {
   options_.has_tcp_fallback = !is_clone;
@@ -245,7 +246,7 @@ void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const Handsh
     world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewFlow);
     client_.handle_handshake_success(host_.read_clock(), *result.grant, result.secret);
   } else {
-    options_ = make_client_options(world_);  // The service name is resolved again.
+    options_ = make_client_options(world_, host_);  // The service name is resolved again.
     client_.handle_handshake_failure(host_.read_clock(), result.retry_after);
   }
   finish_client_call();

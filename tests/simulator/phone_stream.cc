@@ -18,7 +18,8 @@ PhoneStream::PhoneStream(World& world, Host& phone, Host& proxy, const SocketAdd
       proxy_(proxy),
       source_(source),
       destination_(proxy.address),
-      one_way_delay_(world.access_network.get_link(phone).one_way_delay) {
+      one_way_delay_(world.access_network.get_link(phone).one_way_delay +
+                     get_region_delay(phone, proxy)) {
   send_syn(0s);
 }
 

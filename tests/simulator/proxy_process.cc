@@ -85,16 +85,17 @@ void ProxyProcess::start_store_operation() {
 
 void ProxyProcess::update_view() {
   const auto proxies =
-      std::make_shared<std::vector<ProxyMember>>(world_.control_plane.list_proxies());
-  const auto gateways =
-      std::make_shared<std::vector<GatewayMember>>(world_.control_plane.list_gateways());
+      std::make_shared<std::vector<ProxyMember>>(world_.control_plane.list_proxies(host_.cell_id));
+  const auto gateways = std::make_shared<std::vector<GatewayMember>>(
+      world_.control_plane.list_gateways(host_.cell_id));
   lifecycle_.set_inputs(host_.read_clock(),
-                        {.key_ring = world_.key_ring,
+                        {.key_ring = world_.get_cell(host_).proxy_key_ring,
                          .proxies = proxies,
                          .gateways = gateways,
                          .revocations = world_.revocation_plane.get_view(host_),
-                         .partition_map = world_.control_plane.get_partition_map(),
-                         .generation = generation_});
+                         .partition_map = world_.control_plane.get_partition_map(host_.cell_id),
+                         .generation = generation_,
+                         .cell_map = world_.get_cell(host_).map});
 }
 
 std::optional<proxy::PhonePath> ProxyProcess::find_validated_path(const Host& phone) {
@@ -147,7 +148,7 @@ proxy::StoreCallbacks ProxyProcess::make_store_callbacks() {
           .has_store_quorum = [this] { return workers_.front().has_write_quorum(); },
           .write_record =
               [this](const SealedRecord& record, const std::function<void(bool)>& on_complete) {
-                world_.store_checker.record_issue(record);
+                world_.store_checker.record_issue(record, host_.cell_id);
                 workers_.front().write_record(record, [on_complete](const Result<>& result) {
                   on_complete(static_cast<bool>(result));
                 });

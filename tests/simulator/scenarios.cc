@@ -61,6 +61,13 @@ void run_fault_phase(World& world, FaultInjector& injector) {
     case Profile::kRepair:
       schedule_takeovers(world, injector);
       break;
+    case Profile::kRegion:
+      schedule_region_loss(world, injector);
+      break;
+    case Profile::kCells:
+      schedule_faults(2 * parameters.mean_fault_interval, &FaultInjector::inject_any_fault);
+      schedule_faults(8s, &FaultInjector::fail_cell);
+      break;
     case Profile::kControl:
       return run_control_faults(world, injector);
     case Profile::kCongestion:

@@ -10,6 +10,7 @@ void run_fault_phase(World& world, FaultInjector& injector);
 
 // The parts of run_fault_phase() that have a file of their own.
 void schedule_takeovers(World& world, FaultInjector& injector);
+void schedule_region_loss(World& world, FaultInjector& injector);
 void run_congestion(World& world, FaultInjector& injector);
 // Returns once the clocks agree again too.
 void run_control_faults(World& world, FaultInjector& injector);

@@ -1,5 +1,6 @@
 #include "simulator/simulation.h"
 
+#include "client/cell_selector.h"
 #include "simulator/core_process.h"
 #include "simulator/phone_process.h"
 #include "simulator/scenarios.h"
@@ -41,25 +42,38 @@ void wait_for_routes(World& world) {
 }
 
 void start_cluster(World& world) {
-  const auto start_hosts = [&](Role role, std::size_t count) {
-    while (world.get_hosts(role).size() < count) world.start_host(world.add_host(role));
+  const Parameters& parameters = world.parameters;
+  for (const auto& [role, count] : {std::pair(Role::kStore, parameters.store_count),
+                                    std::pair(Role::kCore, parameters.core_node_count),
+                                    std::pair(Role::kGateway, parameters.gateway_count),
+                                    std::pair(Role::kProxy, parameters.proxy_count)}) {
+    for (std::size_t index = 0; index < count * parameters.cell_count; ++index)
+      world.add_host(role, static_cast<CellId>(index / count));
+  }
+  world.write_cell_maps();
+  const auto start_hosts = [&](Role role) {
+    for (Host& host : world.get_hosts(role)) world.start_host(host);
   };
-  start_hosts(Role::kStore, world.parameters.store_count);
-  std::vector<StoreNode> stores;
-  for (const Host& store : world.get_hosts(Role::kStore)) stores.push_back(make_store_node(store));
-  world.control_plane.write_partition_map(*make_initial_partition_map(stores));
-  start_hosts(Role::kCore, world.parameters.core_node_count);
-  start_hosts(Role::kGateway, world.parameters.gateway_count);
+  start_hosts(Role::kStore);
+  std::map<CellId, std::vector<StoreNode>> stores_by_cell;
+  for (const Host& store : world.get_hosts(Role::kStore))
+    stores_by_cell[store.cell_id].push_back(make_store_node(store));
+  for (const auto& [cell_id, stores] : stores_by_cell)
+    world.control_plane.write_partition_map(*make_initial_partition_map(stores), cell_id);
+  start_hosts(Role::kCore);
+  start_hosts(Role::kGateway);
   wait_until_ready<StoreProcess>(world, Role::kStore);
 
-  start_hosts(Role::kProxy, world.parameters.proxy_count);
+  start_hosts(Role::kProxy);
   wait_until_ready<ProxyProcess>(world, Role::kProxy);
   wait_until_ready<CoreProcess>(world, Role::kCore);
   // P2 applies to flows that have their routes.
   const bool needs_steady_state = world.parameters.has_delivery_bound();
   if (needs_steady_state) world.scheduler.run_for(world.parameters.max_view_delay);
   if (world.parameters.trunk_overflow_percent == 0) world.budget_checker.ignore_past_changes();
-  start_hosts(Role::kPhone, world.parameters.phone_count);
+  for (std::size_t index = 0; index < parameters.phone_count; ++index)
+    world.start_host(
+        world.add_host(Role::kPhone, static_cast<CellId>(index % parameters.cell_count)));
   if (!needs_steady_state) return;
   wait_until_ready<PhoneProcess>(world, Role::kPhone);
   wait_for_routes(world);
@@ -94,6 +108,25 @@ Duration compute_recovery_timeout(World& world, const Host& phone) {
     return kRecoveryTimeout;
   return kRecoveryTimeout +
          std::max(parameters.silence_timeout, 6 * parameters.issuer.keepalive.interval);
+}
+
+// Messages continue meanwhile, and none may be late.
+void wait_for_return_home(World& world) {
+  const Duration timeout =
+      (client::CellSelector::kReturnRoundCount + 2) * world.parameters.issuer.keepalive.interval;
+  for (const Host& phone : world.get_hosts(Role::kPhone)) {
+    const auto is_guest = [&] { return phone.get_process<PhoneProcess>().get_status().is_guest; };
+    if (is_guest()) world.count_event("guest that returns home");
+  }
+  const auto are_all_home = [&] {
+    if (world.random.generate_bool(10)) schedule_messages(world, 0s, kPollInterval, kPollInterval);
+    return std::ranges::none_of(world.get_hosts(Role::kPhone), [](const Host& phone) {
+      return phone.get_process<PhoneProcess>().get_status().is_guest;
+    });
+  };
+  if (!wait_until(world, timeout, are_all_home))
+    throw Violation("progress", "a guest has not returned home after {} s", timeout / 1s);
+  wait_for_routes(world);
 }
 
 void check_recovery(World& world) {
@@ -131,9 +164,12 @@ void check_recovery(World& world) {
                   [&] { return world.store_checker.is_fully_replicated(); })) {
     throw Violation("progress", "anti-entropy does not restore the third copy of a record");
   }
+  if (!wait_until(world, kRecoveryTimeout, [&] { return world.store_checker.is_fully_copied(); }))
+    throw Violation("progress", "the partner lacks a record");
   world.store_checker.check_durability("P1");
   while (world.route_checker.has_pending_repair()) world.scheduler.run_for(1s);
   if (world.parameters.has_delivery_bound()) wait_for_routes(world);
+  if (world.parameters.profile == Profile::kRegion) wait_for_return_home(world);
   // A message that stays undelivered raises a violation at its own deadline.
   wait_until(world, kRecoveryTimeout, [&] { return !world.delay_checker.has_pending_deadline(); });
 }

@@ -4,7 +4,9 @@
 
 namespace sigedge::simulator {
 
-void StoreChecker::record_issue(const SealedRecord& record) { records_[record.flow_id] = {record}; }
+void StoreChecker::record_issue(const SealedRecord& record, CellId home) {
+  records_[record.flow_id] = {record, home, world_.scheduler.get_time()};
+}
 
 void StoreChecker::check_grant(const FlowId& flow_id) {
   world_.count_event("flow granted");
@@ -20,9 +22,10 @@ std::optional<FlowId> StoreChecker::choose_granted_flow() {
   return world_.random.choose_element(granted_flow_ids_);
 }
 
-void StoreChecker::check_absence(const FlowId& flow_id) {
+void StoreChecker::check_absence(const FlowId& flow_id, CellId cell_id) {
   world_.count_event("absent record");
-  if (!may_have_lost_records() && records_.contains(flow_id) && is_live(records_.at(flow_id))) {
+  if (!may_have_lost_records() && records_.contains(flow_id) && is_live(records_.at(flow_id)) &&
+      records_.at(flow_id).home == cell_id) {
     throw Violation("I11", "live flow {} was reported absent", to_string(flow_id));
   }
 }
@@ -85,12 +88,27 @@ bool StoreChecker::is_fully_replicated() const {
   });
 }
 
+bool StoreChecker::is_fully_copied() const {
+  return world_.cells.size() == 1 || std::ranges::all_of(records_, [&](const auto& entry) {
+           const std::size_t guest_copy_count =
+               std::ranges::count_if(world_.get_hosts(Role::kStore), [&](const Host& store) {
+                 return store.cell_id != entry.second.home && is_on_disk(store.index, entry.first);
+               });
+           // The newest records of short flows are always under way.
+           const Duration age = world_.scheduler.get_time() - entry.second.issued_at;
+           return !is_live(entry.second) || age < 5s || count_copies(entry.first) == 0 ||
+                  guest_copy_count >= kQuorumSize;
+         });
+}
+
 bool StoreChecker::is_live(const RecordHistory& history) const {
-  return history.is_granted && history.record.expires_at > world_.get_true_time();
+  return history.is_granted &&
+         history.record.expires_at >
+             world_.get_true_time() + std::max(world_.parameters.cell_clock_difference, Duration());
 }
 
 std::vector<std::size_t> StoreChecker::list_replicas(const FlowId& flow_id) const {
-  const PartitionMap& map = *world_.control_plane.get_partition_map();
+  const PartitionMap& map = *world_.control_plane.get_partition_map(records_.at(flow_id).home);
   std::vector<std::size_t> host_indexes;
   for (const NodeIndex node : map.partitions[get_partition_index(flow_id)].replicas) {
     host_indexes.push_back(get_host_index(map.nodes[node].address));
@@ -119,9 +137,10 @@ void StoreChecker::check_copy_count(std::string_view property, const RecordHisto
 // A replica that has synced with at least one peer has every record that both peers have had since
 // before it started. This applies to the partitions whose replicas have never changed.
 void StoreChecker::check_catch_up(const Host& store, const PartitionSet& served_partitions) const {
-  const PartitionMap& map = *world_.control_plane.get_partition_map();
+  const PartitionMap& map = *world_.control_plane.get_partition_map(store.cell_id);
   const auto predates_start = [&](const auto& copy) {
-    return copy.second < started_at_.at(store.index);
+    return world_.get_hosts(Role::kStore)[copy.first].cell_id == store.cell_id &&
+           copy.second < started_at_.at(store.index);
   };
   for (const auto& [flow_id, history] : records_) {
     const std::size_t partition_index = get_partition_index(flow_id);

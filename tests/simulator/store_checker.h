@@ -14,13 +14,13 @@ class StoreChecker {
  public:
   explicit StoreChecker(World& world) : world_(world) {}
 
-  void record_issue(const SealedRecord& record);
+  void record_issue(const SealedRecord& record, CellId home);
   // The grant is being sent to its phone.
   void check_grant(const FlowId& flow_id);
   // Returns nothing if no flow has been granted.
   std::optional<FlowId> choose_granted_flow();
   // A quorum client has concluded that the flow has no record.
-  void check_absence(const FlowId& flow_id);
+  void check_absence(const FlowId& flow_id, CellId cell_id);
 
   void record_start(const Host& store);
   // Call just before `commit` reaches the disk.
@@ -34,12 +34,16 @@ class StoreChecker {
   void check_durability(std::string_view property) const;
   // Returns whether every live record that is on one of its replicas is on all of them.
   [[nodiscard]] bool is_fully_replicated() const;
+  // Returns whether any other cell has a quorum of each live record that its home has.
+  [[nodiscard]] bool is_fully_copied() const;
   [[nodiscard]] bool may_have_lost_records() const { return lost_disks_.size() >= kQuorumSize; }
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
 
  private:
   struct RecordHistory {
     SealedRecord record;
+    CellId home{};
+    Duration issued_at{};
     bool is_granted = false;
     // By host index: since when the record has been on that disk without interruption.
     std::map<std::size_t, Duration> stored_since;

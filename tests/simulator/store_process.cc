@@ -6,6 +6,7 @@ namespace {
 store::ReplicaOptions make_replica_options(const World& world, const Host& host) {
   store::ReplicaOptions options = world.parameters.replica;
   options.name = host.name;
+  options.cell = host.cell_id;
   return options;
 }
 
@@ -18,10 +19,19 @@ StoreProcess::StoreProcess(World& world, Host& host)
       hardware_(world.store_hardware[host.index]),
       peer_connections_(
           world, host, [this]() -> auto& { return replica_.get_links(); }, [] {}),
+      partner_connections_(
+          world, host, [this]() -> auto& { return replica_.get_partner_links(); }, [] {}),
       replica_(host.read_clock(), world.get_true_time() + hardware_.wall_clock_error,
                make_replica_options(world, host), hardware_.disk.state, *this, peer_connections_,
                *this) {
   world.store_checker.record_start(host);
+  const CellMap& map = *world.get_cell(host).map;
+  if (const Cell* partner = map.find_partner(map.get_local_cell())) {
+    store::PartnerCell cell{partner->id};
+    for (const CellNode& node : partner->stores)
+      cell.seed_stores.push_back({node.name, node.zone, node.addresses.front()});
+    replica_.set_partner(host.read_clock(), cell, partner_connections_);
+  }
   host.post_task(world.random.generate_duration(0s, 100ms), [this] { update_view(); });
   host.post_periodic_task(store::Replica::kTickInterval, [this] {
     replica_.set_wall_time(host_.read_clock(), world_.get_true_time() + hardware_.wall_clock_error);
@@ -35,16 +45,20 @@ void StoreProcess::accept_stream(Stream& stream) {
   accepted_streams_.push_back(&stream);
   stream.on_close = [] {};
   stream.on_message = [this, connection_id, is_store,
-                       name = stream.get_peer_host().name](ByteView message) {
-    std::optional<store::Request> request = store::decode_permitted_request(
-        message, is_store ? store::Requester::kStore : store::Requester::kClient, name);
+                       &peer = stream.get_peer_host()](ByteView message) {
+    using enum store::Requester;
+    std::optional<store::Request> request =
+        peer.cell_id != host_.cell_id
+            ? store::decode_guest_request(message, peer.cell_id)
+            : store::decode_permitted_request(message, is_store ? kStore : kClient, peer.name);
     if (!request) throw Violation("protocol", "{} received a malformed request", host_.name);
     replica_.handle_request(host_.read_clock(), connection_id, *std::move(request));
   };
 }
 
 void StoreProcess::update_view() {
-  replica_.handle_control_map(host_.read_clock(), world_.control_plane.get_partition_map());
+  replica_.handle_control_map(host_.read_clock(),
+                              world_.control_plane.get_partition_map(host_.cell_id));
 }
 
 void StoreProcess::start_commit(std::shared_ptr<const store::Commit> commit) {
@@ -82,7 +96,9 @@ void StoreProcess::propose_map(const PartitionMap& map) {
   // The proposal can reach etcd after this process has exited.
   world_.scheduler.schedule_task(
       world_.random.generate_duration(1ms, 100ms),
-      [&control_plane = world_.control_plane, map] { control_plane.write_partition_map(map); });
+      [&control_plane = world_.control_plane, map, cell_id = host_.cell_id] {
+        control_plane.write_partition_map(map, cell_id);
+      });
 }
 
 }  // namespace sigedge::simulator

@@ -37,6 +37,7 @@ class StoreProcess final : public Process, private store::Storage, private store
   store::MemoryStorage storage_{hardware_.disk};
   bool has_refused_batch_ = false;
   StoreConnections peer_connections_;
+  StoreConnections partner_connections_;
   std::vector<Stream*> accepted_streams_;  // By ConnectionId.
   store::Replica replica_;
 };

@@ -44,7 +44,8 @@ void Stream::queue_segment(Segment segment) {
   if (segment) world_.add_to_digest(*segment);
   unsent_segments_.push_back(std::move(segment));
   world_.scheduler.schedule_task(
-      world_.random.generate_duration(50us, world_.parameters.max_stream_delay),
+      world_.random.generate_duration(50us, world_.parameters.max_stream_delay) +
+          get_region_delay(host_, peer_->host_),
       [this] { transmit_segment(); });
 }
 

@@ -70,7 +70,7 @@ void WorkerThread::read_checked_record(const FlowId& flow_id, store::ReadCallbac
       world_.scheduler.write_trace("{} cannot read flow {}: is_absent={}", host_.name,
                                    to_string(flow_id), is_absent(result));
     }
-    if (is_absent(result)) world_.store_checker.check_absence(flow_id);
+    if (is_absent(result)) world_.store_checker.check_absence(flow_id, host_.cell_id);
     callback(std::move(result));
   };
   store_.read_record(host_.read_clock(), flow_id, std::move(check_result));

@@ -14,15 +14,43 @@ World::World(std::uint64_t seed, const SimulationOptions& options, Statistics& s
       parameters(generate_parameters(random, options.profile)),
       strict_check(options.strict_check),
       scheduler(options.is_tracing) {
-  const std::array keys = {ClusterKey{1, SecretKey(random.generate_array<sizeof(SecretKey)>())}};
-  key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, 1));
+  std::vector<ClusterKey> keys;
+  for (std::size_t index = 0; index < parameters.cell_count; ++index) {
+    keys.push_back({static_cast<KeyId>(index * kKeyIdsPerCell + 1),
+                    SecretKey(random.generate_array<sizeof(SecretKey)>())});
+  }
+  for (const ClusterKey& key : keys)
+    cells.push_back({.proxy_key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, key.id))});
+  key_ring = cells.front().proxy_key_ring;
 }
 
-Host& World::add_host(Role role) {
+void World::write_cell_maps() {
+  if (cells.size() == 1) return;
+  std::vector<Cell> entries;
+  for (const CellId id : {CellId{0}, CellId{1}}) {
+    const std::string name = fmt::format("cell:{}", static_cast<int>(id));
+    Cell& cell = entries.emplace_back(
+        Cell{.id = id, .name = name, .region = name, .partner = CellId{id == CellId{0}}});
+    for (const auto& [role, nodes] :
+         {std::pair(Role::kProxy, &cell.proxies), std::pair(Role::kGateway, &cell.gateways),
+          std::pair(Role::kStore, &cell.stores)}) {
+      for (const Host& host : get_hosts(role)) {
+        if (host.cell_id == id) nodes->push_back({host.name, host.zone, {host.address}});
+      }
+    }
+  }
+  for (std::size_t index = 0; index < cells.size(); ++index)
+    cells[index].map = std::make_shared<CellMap>(*CellMap::create(entries, entries[index].id));
+}
+
+Host& World::add_host(Role role, CellId cell_id) {
   Host& host = get_hosts(role).emplace_back(scheduler, random, role, get_hosts(role).size());
+  host.cell_id = cell_id;
   if (role == Role::kPhone) access_network.attach_phone(host);
   if (role == Role::kStore)
-    store_hardware.push_back({.wall_clock_error = parameters.first_wall_clock_error});
+    store_hardware.push_back(
+        {.wall_clock_error = parameters.first_wall_clock_error +
+                             static_cast<int>(cell_id) * parameters.cell_clock_difference});
   return host;
 }
 

@@ -27,12 +27,23 @@ struct StoreHardware {
   Duration wall_clock_error{};
 };
 
+// What a cell's nodes have in their files.
+struct CellFiles {
+  std::shared_ptr<const CellMap> map = std::make_shared<CellMap>();
+  std::shared_ptr<const KeyRing> proxy_key_ring;
+};
+
 // All state of one simulation.
 struct World {
   World(std::uint64_t seed, const SimulationOptions& options, Statistics& statistics);
 
   // Neither starts a process, nor adds a store to the partition map.
-  Host& add_host(Role role);
+  Host& add_host(Role role, CellId cell_id = {});
+  // Gives each cell the map of all hosts. Call it before they start.
+  void write_cell_maps();
+  [[nodiscard]] const CellFiles& get_cell(const Host& host) const {
+    return cells[static_cast<std::size_t>(host.cell_id)];
+  }
   // Does nothing if `host` is running or retired.
   void start_host(Host& host);
   std::deque<Host>& get_hosts(Role role) { return hosts[static_cast<std::size_t>(role)]; }
@@ -64,7 +75,8 @@ struct World {
   SeededRandom random;
   Parameters parameters;
   std::optional<StrictCheck> strict_check;
-  std::shared_ptr<const KeyRing> key_ring;
+  std::shared_ptr<const KeyRing> key_ring;  // Of gateways and the core.
+  std::vector<CellFiles> cells;
   Scheduler scheduler;
 
   BudgetChecker budget_checker{*this};
