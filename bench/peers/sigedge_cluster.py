@@ -2,13 +2,12 @@
 
 import contextlib
 import json
-import subprocess
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness.processes import BINARY_DIRECTORY, run_command
-from harness.waiting import wait_until
+from harness.processes import BINARY_DIRECTORY, SIGEDGE, ChildProcess, run_command
 from testbed import GENERATOR_IP, Testbed, combine_usages, format_threads, sum_cpu_time
 from workloads import (
     GENERATOR_THREAD_COUNT, HANDSHAKES_PER_PHONE_PER_S, KEEPALIVE_INTERVAL_S,
@@ -20,7 +19,8 @@ PROXY_COUNT = 3
 ROLES = ["proxy"] * PROXY_COUNT + ["store"] * 3 + ["gateway"]
 LOAD = BINARY_DIRECTORY / "sigedge-load"
 CORE_OPTION = f"--cores={GENERATOR_IP}:5060"
-MIN_CONNECT_RATE_PER_S = 250 * GENERATOR_THREAD_COUNT
+START_UP_S = 5
+MIN_CONNECT_RATE_PER_S = 700 * GENERATOR_THREAD_COUNT
 WARM_UP_S = 3
 
 
@@ -52,33 +52,7 @@ def format_scenario(settings: Settings, phone_count: int, flow_count: int) -> st
         connect_concurrency = {256 * GENERATOR_THREAD_COUNT}
         [expect]
         max_undelivered = 0
-        min_all_routes_percent = 99
     """
-
-
-class LoadProcess(subprocess.Popen[str]):
-    """`sigedge-load host` or `shard`, which waits for its start time."""
-
-    def __init__(self, directory: Path, name: str, verb: str, *options: str) -> None:
-        self._log_path = directory / f"{name}.log"
-        with self._log_path.open("w") as log:
-            super().__init__(
-                [LOAD, verb, "scenario.toml", "--dir=plan", f"--output={name}.record", *options],
-                cwd=directory, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True, bufsize=1)
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.terminate()
-        self.wait()
-
-    def is_ready(self) -> bool:
-        if self.poll() is not None:
-            raise RuntimeError(f"{self._log_path.name}: {self._log_path.read_text()[-400:]}")
-        return "waiting for the start time" in self._log_path.read_text()
-
-
-def find_node_pids(supervisor_pid: int) -> list[int]:
-    """The result omits etcd."""
-    return list(map(int, run_command("pgrep", "-xP", supervisor_pid, "sigedge").stdout.split()))
 
 
 def measure_mix(directory: Path, settings: Settings, phone_count: int) -> Result:
@@ -86,6 +60,9 @@ def measure_mix(directory: Path, settings: Settings, phone_count: int) -> Result
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(format_scenario(settings, phone_count, flow_count))
     with contextlib.ExitStack() as stack:
+        def start_process(log_name: str, *command: object) -> ChildProcess:
+            return stack.enter_context(ChildProcess(command, directory / f"{log_name}.log"))
+
         testbed = stack.enter_context(contextlib.closing(Testbed(ROLES)))
         testbed.set_moderation(settings.moderations_us[0])
         machines = {f"{machine.role}{index}": machine
@@ -94,31 +71,36 @@ def measure_mix(directory: Path, settings: Settings, phone_count: int) -> Result
                  for name, machine in machines.items()]
         run_command(LOAD, "plan", scenario_path, "--dir", directory / "plan", CORE_OPTION,
                     "--hosts", ",".join(hosts))
-        processes = []
+        supervisors = {}
+        for name, machine in machines.items():
+            shutil.copytree(directory / "plan", directory / name)
+            with machine.enter():
+                supervisors[name] = start_process(
+                    name, SIGEDGE, "cluster", "up", "--dir", name, "--host", name)
+        for name, supervisor in supervisors.items():
+            supervisor.wait_for_log("is ready.")
+            nodes = json.loads((directory / name / "cluster.json").read_text())["processes"]
+            machines[name].pids = [node["pid"] for node in nodes if node["role"] != "control"]
+
+        # A phone that connects in the storm opens its third route in a later round.
+        start_time = (time.time() + START_UP_S + PROXY_COUNT * flow_count / MIN_CONNECT_RATE_PER_S
+                      + 2 * KEEPALIVE_INTERVAL_S * flow_count / phone_count)
+        arguments = [scenario_path, f"--start-time={start_time}"]
+        with testbed.enter_generator():
+            processes = [start_process("phones", LOAD, "shard", *arguments, "--dir=plan",
+                                       "--output=phones.record", CORE_OPTION, "--index=0")]
         for name, machine in machines.items():
             with machine.enter():
-                processes.append(
-                    stack.enter_context(LoadProcess(directory, name, "host", f"--host={name}")))
-        for machine, process in zip(testbed.machines, processes):
-            wait_until(process.is_ready, f"the {machine.role} is ready", 60)
-            machine.pids = find_node_pids(process.pid)
-        with testbed.enter_generator():
-            shard = stack.enter_context(
-                LoadProcess(directory, "phones", "shard", CORE_OPTION, "--index=0"))
-        wait_until(shard.is_ready, "all phones have connected",
-                   40 + PROXY_COUNT * flow_count / MIN_CONNECT_RATE_PER_S)
-
-        # A phone that connected in the storm opens its third route in a later round.
-        start_time = time.time() + 1 + 2 * KEEPALIVE_INTERVAL_S * flow_count / phone_count
-        for process in [*processes, shard]:
-            print(start_time, file=process.stdin)
+                processes.append(start_process(f"{name}-observer", LOAD, "observe", *arguments,
+                                               f"--dir={name}", f"--output={name}.record"))
         time.sleep(start_time + WARM_UP_S - time.time())
         first_time, first_usage = time.monotonic(), testbed.read_usage()
         time.sleep(settings.duration_s - 0.5)
         factor = 1 / (time.monotonic() - first_time) / PROXY_COUNT
         usage = combine_usages((factor, testbed.read_usage()), (-factor, first_usage))
-        for process in [*processes, shard]:
-            process.wait()
+        for process in processes:
+            if process.wait() != 0:
+                raise RuntimeError(f"{process.log_path.name}: {process.read_log()[-400:]}")
 
     run_command(LOAD, "check", scenario_path, *directory.glob("*.record"),
                 "--report", directory / "report.json", expected_status=None)
@@ -130,8 +112,10 @@ def measure_mix(directory: Path, settings: Settings, phone_count: int) -> Result
         report["added_delay_ms"]["p99"],
         f", generator lag {report['generator_lag_ms']['p99']:.1f} ms, {memory} B/phone"
         + format_threads(usage))
-    if not report["passed"]:
-        reasons = report["invalid_reasons"] + report["violations"]
+    reasons = report["invalid_reasons"] + report["violations"]
+    if report.get("final_routes", {}).get("all_routes_percent", 100) < 99:
+        reasons.append(f"final_routes is {report['final_routes']}, expected 99% with all")
+    if reasons:
         raise RuntimeError(f"{reasons[0]}; {result.text}")
     return result
 
