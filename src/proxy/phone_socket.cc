@@ -75,7 +75,8 @@ PhoneSocket::PhoneSocket(net::EventLoop& loop, WorkerSockets sockets,
       callbacks_(std::move(callbacks)),
       // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
       receiver_(kMaxResumedDatagramSize + 1, kReceiveBatchSize),
-      sender_(sockets_.front()),
+      // Each sent packet wakes its socket's watchers, and under load this one has none.
+      sender_(sockets_[static_cast<std::size_t>(TrafficClass::kKeepalive)]),
       flush_task_(loop, [this] { sender_.flush(); }) {
   while (inputs_.size() < kTrafficClassCount) {
     inputs_.emplace_back(loop, *this, static_cast<TrafficClass>(inputs_.size()));
