@@ -24,7 +24,7 @@ def run_scenario(executable: Path, text: str) -> Report:
     with tempfile.TemporaryDirectory() as directory:
         scenario_path, report_path = Path(directory, "cost.toml"), Path(directory, "report.json")
         scenario_path.write_text(text)
-        command = [executable, "run", scenario_path, "--report", report_path]
+        command = [str(executable), "run", str(scenario_path), "--report", str(report_path)]
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             raise SystemExit(f"{executable} has not passed:\n{result.stdout}{result.stderr}")
