@@ -58,7 +58,11 @@ static struct stream* find_stream(uint64_t id) {
 static void send_datagram(const sigedge_event* event) {
   const struct system_address address = convert_address(&event->destination);
   socket_t* udp_socket = &udp_sockets[event->destination.is_ipv6];
-  if (*udp_socket == INVALID_SOCKET) *udp_socket = open_socket(&address, SOCK_DGRAM);
+  if (*udp_socket == INVALID_SOCKET) {
+    const int buffer_size = 1 << 20;
+    *udp_socket = open_socket(&address, SOCK_DGRAM);
+    setsockopt(*udp_socket, SOL_SOCKET, SO_RCVBUF, (const char*)&buffer_size, sizeof buffer_size);
+  }
   sendto(*udp_socket, (const char*)event->message, event->message_size, 0, &address.as.generic,
          address.size);
 }

@@ -23,13 +23,36 @@ static jbyteArray copy_text(JNIEnv* env, const char* text) {
   return copy_to_array(env, text, text != NULL ? strlen(text) : 0);
 }
 
-static jobject construct_object(JNIEnv* env, const char* class_name, const char* signature, ...) {
-  jclass type = (*env)->ExceptionCheck(env) ? NULL : (*env)->FindClass(env, class_name);
-  jmethodID constructor = type == NULL ? NULL : (*env)->GetMethodID(env, type, "<init>", signature);
-  if (constructor == NULL) return NULL;
+struct constructor {
+  jclass type;
+  jmethodID method;
+};
+
+static struct constructor event_constructor;
+static struct constructor status_constructor;
+
+static bool find_constructor(JNIEnv* env, const char* class_name, const char* signature,
+                             struct constructor* result) {
+  jclass type = (*env)->FindClass(env, class_name);
+  result->type = type == NULL ? NULL : (*env)->NewGlobalRef(env, type);
+  if (result->type != NULL) result->method = (*env)->GetMethodID(env, type, "<init>", signature);
+  return result->method != NULL;
+}
+
+JNIEXPORT jint JNICALL JNI_OnLoad(JavaVM* machine, void* reserved) {
+  JNIEnv* env = NULL;
+  const bool is_loaded =
+      (*machine)->GetEnv(machine, (void**)&env, JNI_VERSION_1_6) == JNI_OK &&
+      find_constructor(env, "org/sigedge/Event", "(I[BJ[BJJ[BIIIZ)V", &event_constructor) &&
+      find_constructor(env, "org/sigedge/Status", "(II[BIJ)V", &status_constructor);
+  return is_loaded ? JNI_VERSION_1_6 : JNI_ERR;
+}
+
+static jobject construct_object(JNIEnv* env, const struct constructor* constructor, ...) {
+  if ((*env)->ExceptionCheck(env)) return NULL;
   va_list arguments;
-  va_start(arguments, signature);
-  jobject object = (*env)->NewObjectV(env, type, constructor, arguments);
+  va_start(arguments, constructor);
+  jobject object = (*env)->NewObjectV(env, constructor->type, constructor->method, arguments);
   va_end(arguments);
   return object;
 }
@@ -178,7 +201,7 @@ SESSION_METHOD(jobject, takeEvent)(JNIEnv* env, jclass type, jlong handle) {
   if (event == NULL) return NULL;
   const sigedge_address* address = &event->destination;
   return construct_object(
-      env, "org/sigedge/Event", "(I[BJ[BJJ[BIIIZ)V", (jint)event->type,
+      env, &event_constructor, (jint)event->type,
       copy_to_array(env, event->message, event->message_size), (jlong)event->message_id,
       copy_text(env, event->error), (jlong)event->expiry_time, (jlong)event->stream_id,
       copy_to_array(env, address->ip, address->is_ipv6 ? 16 : 4), (jint)address->port,
@@ -187,7 +210,7 @@ SESSION_METHOD(jobject, takeEvent)(JNIEnv* env, jclass type, jlong handle) {
 
 SESSION_METHOD(jobject, getStatus)(JNIEnv* env, jclass type, jlong handle) {
   const sigedge_status* status = sigedge_session_get_status(to_session(handle));
-  return construct_object(env, "org/sigedge/Status", "(II[BIJ)V", (jint)status->state,
-                          (jint)status->transport, copy_text(env, status->proxy),
-                          (jint)status->answering_route_count, (jlong)status->handshake_count);
+  return construct_object(env, &status_constructor, (jint)status->state, (jint)status->transport,
+                          copy_text(env, status->proxy), (jint)status->answering_route_count,
+                          (jlong)status->handshake_count);
 }

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.Inet4Address;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
@@ -23,6 +24,9 @@ import java.util.function.LongSupplier;
  */
 public final class Client {
   private static final long MIN_LOOKUP_INTERVAL_US = 1_000_000;
+  // Holds both copies of several messages of the maximum size.
+  private static final int UDP_BUFFER_SIZE = 1 << 20;
+  private static final int MAX_DATAGRAMS_PER_ITERATION = 64;
 
   private final LongSupplier nanosecondClock;
   private final long startTimeNs;
@@ -30,12 +34,12 @@ public final class Client {
   private final Map<Long, Stream> streams = new HashMap<>();
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
   private DatagramChannel udpChannel;
+  private Thread loopThread;
   private PrivateKey privateKey;
   private TokenProvider tokenProvider;
   private long handle;
   private boolean hasIpv4Error; // Since the latest RESOLVE_NAMES event.
   private long nextLookupTimeUs;
-  private boolean isStarted;
   private boolean isClosed;
   private boolean isFinished; // The events that closing caused have been performed too.
 
@@ -90,8 +94,12 @@ public final class Client {
 
   /** Returns the ID that a SEND_ACKNOWLEDGED or SEND_FAILED event will have. */
   public synchronized long sendMessage(byte[] message) throws IOException {
-    long result =
-        Session.sendMessage(startUpdate(), readTime(), Session.copyToBuffer(message), message.length);
+    long updatedHandle = startUpdate();
+    long result = -1;
+    if (message.length <= buffer.capacity()) {
+      buffer.clear();
+      result = Session.sendMessage(updatedHandle, readTime(), buffer.put(message), message.length);
+    }
     if (result == -1) {
       throw new IllegalArgumentException(
           "message has " + message.length + " bytes, expected 1 to 65536");
@@ -141,7 +149,7 @@ public final class Client {
     Session.closeFlow(startUpdate());
     isClosed = true;
     try {
-      if (!isStarted) releaseResources();
+      if (loopThread == null) releaseResources();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -149,7 +157,7 @@ public final class Client {
 
   /** Returns false if the client is already freed. */
   private synchronized boolean startEventLoop() {
-    isStarted = true;
+    loopThread = Thread.currentThread();
     return handle != 0;
   }
 
@@ -165,7 +173,7 @@ public final class Client {
   /** Returns the handle, and wakes the loop for the events of the caller's update. */
   private long startUpdate() {
     if (isClosed) throw new IllegalStateException("the client is closed");
-    selector.wakeup();
+    if (Thread.currentThread() != loopThread) selector.wakeup();
     return handle;
   }
 
@@ -179,9 +187,8 @@ public final class Client {
   private synchronized void handleInput() throws IOException {
     for (SelectionKey key : selector.selectedKeys()) {
       if (isClosed || !key.isValid()) continue;
-      buffer.clear();
       if (key.attachment() == null) {
-        receiveDatagram();
+        receiveDatagrams();
       } else {
         transferStreamData((Stream) key.attachment());
       }
@@ -216,17 +223,21 @@ public final class Client {
     return Math.max((deadlineUs - readTime()) / 1000, 0) + 1;
   }
 
-  private void receiveDatagram() throws IOException {
-    InetSocketAddress source = (InetSocketAddress) udpChannel.receive(buffer);
-    if (source == null) return;
-    boolean isIpv6 = source.getAddress() instanceof Inet6Address;
-    Session.receiveDatagram(handle, readTime(), isIpv6, buffer, buffer.position());
+  private void receiveDatagrams() throws IOException {
+    for (int count = 0; count < MAX_DATAGRAMS_PER_ITERATION; ++count) {
+      buffer.clear();
+      InetSocketAddress source = (InetSocketAddress) udpChannel.receive(buffer);
+      if (source == null) return;
+      boolean isIpv6 = source.getAddress() instanceof Inet6Address;
+      Session.receiveDatagram(handle, readTime(), isIpv6, buffer, buffer.position());
+    }
   }
 
   private void transferStreamData(Stream stream) {
     try {
       if (stream.takeConnection()) Session.notifyStreamConnected(handle, readTime(), stream.id);
       stream.flushQueue();
+      buffer.clear();
       int size = stream.readData(buffer);
       if (size > 0) Session.receiveStream(handle, readTime(), stream.id, buffer, size);
     } catch (IOException error) {
@@ -298,6 +309,8 @@ public final class Client {
       if (udpChannel == null) {
         udpChannel = DatagramChannel.open();
         udpChannel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        udpChannel.setOption(StandardSocketOptions.SO_RCVBUF, UDP_BUFFER_SIZE);
+        udpChannel.setOption(StandardSocketOptions.SO_SNDBUF, UDP_BUFFER_SIZE);
       }
       udpChannel.send(ByteBuffer.wrap(event.message), event.destination);
     } catch (IOException | UnsupportedAddressTypeException error) {

@@ -14,6 +14,8 @@ public final class Event {
     SIGNATURE_REQUESTED, TOKEN_REQUESTED
   }
 
+  private static final Type[] TYPES = Type.values();
+
   public final Type type;
   public final byte[] message;
   public final long messageId;
@@ -28,7 +30,7 @@ public final class Event {
   Event(int type, byte[] message, long messageId, byte[] error, long expiryTime, long streamId,
       byte[] ip, int port, int stallTimeoutMs, int maxSegmentSize, boolean isRefused)
       throws UnknownHostException {
-    this.type = Type.values()[type];
+    this.type = TYPES[type];
     this.message = message;
     this.messageId = messageId;
     this.error = error == null ? null : new String(error, StandardCharsets.UTF_8);
