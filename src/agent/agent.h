@@ -22,6 +22,9 @@ class Agent final : private sip::AgentTransactionOutput {
                                                service::MetricsRegistry& metrics);
 
   [[nodiscard]] client::Connection& get_connection() { return *connection_; }
+  [[nodiscard]] bool is_saving_first_flow() const {
+    return state_file_ && state_file_->is_first_write_pending();
+  }
 
  private:
   Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp_socket,

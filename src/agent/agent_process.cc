@@ -52,7 +52,9 @@ void add_connection_metrics(const client::Connection& connection,
   });
 }
 
-Result<> check_readiness(const client::Connection& connection) {
+Result<> check_readiness(Agent& agent) {
+  if (agent.is_saving_first_flow()) return Error{"saving the flow"};
+  const client::Connection& connection = agent.get_connection();
   if (connection.get_status().connectivity == client::Connectivity::kConnected) return {};
   const auto& failure = connection.get_last_handshake_failure();
   return failure ? make_error("handshake failed: {}", failure->message) : Error{"no proxy answers"};
@@ -133,7 +135,7 @@ Result<> run_agent(const AgentConfig& config) {
     auto socket = net::listen_tcp_socket(*config.admin_address);
     if (!socket) return socket.error();
     admin_server.emplace(loop, *std::move(socket), metrics,
-                         [&] { return check_readiness(*connection); });
+                         [&] { return check_readiness(**agent); });
   }
   service::log_info("agent started", {{"listen_address", config.listen_address}});
   loop.run();

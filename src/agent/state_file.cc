@@ -19,6 +19,18 @@ namespace {
 constexpr Duration kRouteUpdateDelay = 1s;
 constexpr Duration kRetryDelay = 5s;
 
+// Removes the file if `state` is empty. Returns whether the file holds a flow.
+bool try_replace_file(const std::string& path, ByteView state) {
+  if (state.empty()) {
+    unlink(path.c_str());
+    return false;
+  }
+  const Result<> result =
+      net::write_file_atomically(path, to_string_view(state), 0600, net::IfExists::kReplace);
+  if (!result) service::log_warning("cannot save the flow", {{"error", result.error()}});
+  return static_cast<bool>(result);
+}
+
 }  // namespace
 
 Result<> check_state_path(const AgentConfig& config, const std::string& config_path) {
@@ -52,7 +64,7 @@ std::string find_token_owner(std::string_view token) {
 }
 
 StateFile::StateFile(net::EventLoop& loop, std::string path, client::Connection& connection)
-    : path_(std::move(path)), connection_(connection), timer_(loop, [this] { write_state(); }) {
+    : path_(std::move(path)), connection_(connection), timer_(loop, [this] { continue_saving(); }) {
   if (access(path_.c_str(), F_OK) != 0) return;
   const Result<std::string> state = net::read_text_file(path_, client::kMaxSavedFlowSize);
   if (const Result<> result =
@@ -80,25 +92,33 @@ void StateFile::preserve_foreign_file() {
   path_.clear();
 }
 
+StateFile::~StateFile() { start_write(); }
+
 void StateFile::handle_status_change() {
-  if (connection_.get_status().flow_id != saved_flow_id_) return write_state();
+  is_write_due_ = true;
+  if (connection_.get_status().flow_id != saved_flow_id_) return continue_saving();
   timer_.start_after(kRouteUpdateDelay);
 }
 
-void StateFile::write_state() {
+// One write at a time is in progress, and each is checked after kRetryDelay.
+void StateFile::continue_saving() {
+  if (is_writing_) return timer_.start_after(kRouteUpdateDelay);
+  if (!is_write_due_ && is_saved_) return;
+  start_write();
+}
+
+void StateFile::start_write() {
   const client::ClientStatus status = connection_.get_status();
   if (path_.empty() || status.connectivity != client::Connectivity::kConnected) return;
   saved_flow_id_ = status.flow_id;
-  const Bytes state = connection_.save_flow();
-  if (state.empty()) {
-    unlink(path_.c_str());
-    return timer_.start_after(kRetryDelay);
-  }
-  const Result<> result =
-      net::write_file_atomically(path_, to_string_view(state), 0600, net::IfExists::kReplace);
-  if (result) return;
-  service::log_warning("cannot save the flow", {{"error", result.error()}});
+  is_write_due_ = false;
+  is_writing_ = true;
   timer_.start_after(kRetryDelay);
+  writer_.get_loop().post([this, state = connection_.save_flow()] {
+    is_saved_ = try_replace_file(path_, state);
+    has_written_ = true;
+    is_writing_ = false;
+  });
 }
 
 }  // namespace sigedge::agent

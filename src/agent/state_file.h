@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 
 #include "agent/config.h"
 #include "client/connection.h"
+#include "net/loop_thread.h"
 
 namespace sigedge::agent {
 
@@ -22,18 +24,27 @@ class StateFile {
   StateFile(net::EventLoop& loop, std::string path, client::Connection& connection);
   StateFile(const StateFile&) = delete;
   StateFile& operator=(const StateFile&) = delete;
-  ~StateFile() { write_state(); }
+  ~StateFile();
 
   void handle_status_change();
+  // Returns whether the first write of this process is in progress.
+  [[nodiscard]] bool is_first_write_pending() const { return is_writing_ && !has_written_; }
 
  private:
   void preserve_foreign_file();
-  void write_state();
+  void continue_saving();
+  void start_write();
 
   std::string path_;  // Empty if the file must not be replaced.
   client::Connection& connection_;
   FlowId saved_flow_id_;
   net::Timer timer_;
+  std::atomic<bool> is_writing_ = false;
+  std::atomic<bool> has_written_ = false;
+  std::atomic<bool> is_saved_ = false;  // By the latest write.
+  bool is_write_due_ = false;
+  // A write syncs the disk, which must not delay a call. Destruction completes the queued ones.
+  net::LoopThread writer_{"state-writer"};
 };
 
 }  // namespace sigedge::agent

@@ -14,6 +14,7 @@ import sigedge
 from harness.library_phone import LibraryPhone, make_phone_config, open_tcp_core
 from harness.network_namespace import DatagramCapture, run_in_network_namespace
 from harness.platforms import PLATFORMS, get_bridge_command
+from harness.preload import build_fault_prefix
 from harness.processes import SIGEDGE, ChildProcess, run_command
 from harness.python_phone import make_config
 from harness.releases import RELEASED_SIGEDGE, require_release
@@ -179,6 +180,24 @@ def test_state_of_a_token_is_only_for_its_user(cluster, core, issuer, ports, tmp
             assert bool(state) == bool(user)
     with pytest.raises(ValueError, match="or user"):
         open_phone(user="alice").resume_flow(state)
+
+
+def test_agent_carries_messages_while_its_disk_stalls(cluster, core, ports, tmp_path):
+    state_path = tmp_path / "state"
+    agent = cluster.start_agent(state_path=state_path)
+    agent.kill()
+    state_path.unlink()
+    agent.log_path.unlink()
+    (tmp_path / "sync").touch()
+    agent.command = [*build_fault_prefix(tmp_path), *agent.command]
+    agent.restart(wait=False)
+    agent.wait_for_log("state=connected")
+    with SipSocket(ports.allocate_address(), Peer(agent.address)) as phone:
+        check_both_directions(phone, core, register_phone(phone, core))
+    assert not state_path.exists() and not agent.is_ready()
+    (tmp_path / "sync").unlink()
+    agent.wait_until_ready()
+    assert state_path.exists()
 
 
 def test_damaged_state_leads_to_a_handshake_and_is_replaced(cluster, tmp_path):
