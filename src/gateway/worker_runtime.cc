@@ -259,6 +259,8 @@ void WorkerRuntime::finish_batch() {
 
 void WorkerRuntime::handle_timeout() {
   worker_.handle_timeout(prepare_worker_call());
+  loop_.set_batch_interval(std::max(context_.config.batch_interval,
+                                    context_.trunk_hubs->get_hub(0).get_batch_interval()));
   connection_count_.set_value(transport_.count_open_maintained_connections());
   const CorePool& pool = worker_.get_core_pool();
   status_.has_trunk = worker_.has_trunk();

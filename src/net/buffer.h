@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/bytes.h"
 
 namespace sigedge::net {
+
+inline constexpr std::size_t kMaxRetainedCapacity = std::size_t{512} << 10;
 
 // A fixed-size buffer whose pages become resident only when they are written.
 class UninitializedBuffer {
@@ -25,9 +28,16 @@ inline void append_bytes(Bytes& buffer, ByteView bytes) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
 }
 
+// Returns the content of `buffer` without a copy, and leaves it empty, with room for as much again.
+inline Bytes take_buffer(Bytes& buffer) {
+  Bytes content;
+  content.reserve(std::min(buffer.size() + buffer.size() / 4, kMaxRetainedCapacity));
+  content.swap(buffer);
+  return content;
+}
+
 // Empties `buffer`, and frees the capacity that a burst left behind.
 inline void reset_buffer(Bytes& buffer) {
-  constexpr std::size_t kMaxRetainedCapacity = std::size_t{512} << 10;
   buffer.clear();
   if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
 }

@@ -40,7 +40,8 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
             // send_message() bounds the queue: a TLS record cannot be dropped.
             {.max_queued_bytes = SIZE_MAX,
              .connect_timeout = options.connect_timeout,
-             .source_ip = options.source_ip}),
+             .source_ip = options.source_ip,
+             .uses_reno = options.uses_reno}),
         encrypt_task(loop, [this] { encrypt_messages(); }),
         verification_timer(loop, [this] { shared_from_this()->verify_peer(); }),
         close_timer(loop, [this, timeout = options.handshake_timeout] {
@@ -208,6 +209,10 @@ bool MessageChannel::send_message(ByteView message) {
 }
 
 void MessageChannel::set_max_unsent_size(int size) { state_->stream.set_max_unsent_size(size); }
+
+void MessageChannel::set_reno_enabled(bool is_enabled) {
+  state_->stream.set_reno_enabled(is_enabled);
+}
 
 void MessageChannel::set_read_paused(bool is_paused) { state_->stream.set_read_paused(is_paused); }
 

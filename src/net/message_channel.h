@@ -34,6 +34,7 @@ struct ChannelOptions {
   Duration connect_timeout = 1s;    // For TCP.
   Duration handshake_timeout = 5s;  // For TCP and TLS together.
   std::optional<IpAddress> source_ip;
+  bool uses_reno = false;  // As in TcpConnectOptions.
 };
 
 struct ChannelCallbacks {
@@ -63,8 +64,9 @@ class MessageChannel {
   // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
   // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
   bool send_message(ByteView message);
-  // These two are as in TcpStream.
+  // These three are as in TcpStream.
   void set_max_unsent_size(int size);
+  void set_reno_enabled(bool is_enabled);
   void set_read_paused(bool is_paused);
 
   [[nodiscard]] bool is_open() const;

@@ -56,6 +56,20 @@ void set_receive_buffer_size(const FileDescriptor& socket, int size) {
   set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, size);
 }
 
+// Every process may select both.
+void set_reno_enabled(const FileDescriptor& socket, bool is_enabled) {
+  using Name = std::array<char, 16>;
+  static const Name kDefaultName = [] {
+    Name name{};
+    socklen_t size = name.size();
+    const FileDescriptor new_socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    getsockopt(new_socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    return name;
+  }();
+  const Name name = is_enabled ? Name{"reno"} : kDefaultName;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
+
 int get_address_family(const IpAddress& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 
 SystemAddress to_system_address(const SocketAddress& address, int family) {
@@ -165,6 +179,7 @@ Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
                                           const TcpConnectOptions& options) {
   FileDescriptor socket = open_socket(remote_address.ip, SOCK_STREAM, {});
   if (!socket) return make_socket_error("connect to", remote_address);
+  if (options.uses_reno) set_reno_enabled(socket, true);
   if (options.max_segment_size != 0)
     set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, options.max_segment_size);
   if (options.stall_timeout != 0s)

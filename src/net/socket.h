@@ -51,11 +51,16 @@ Result<FileDescriptor> listen_tcp_socket(const SocketAddress& address,
 struct TcpConnectOptions {
   int max_segment_size = 0;
   Duration stall_timeout{};  // For sent data, including the SYN, to be acknowledged.
+  bool uses_reno = false;
 };
 // Starts to connect, with TCP_NODELAY. Once the socket is writable, call get_socket_error().
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
                                           const std::optional<IpAddress>& source_ip = {},
                                           const TcpConnectOptions& options = {});
+
+// Replaces the host's congestion control with Reno, which needs no pacing timers, or restores it.
+// Accepted sockets inherit it.
+void set_reno_enabled(const FileDescriptor& socket, bool is_enabled);
 
 // Returns the size of the smaller buffer of a socket that requests `size` bytes for both.
 int probe_socket_buffer_size(int size);

@@ -253,8 +253,9 @@ TcpStream::TcpStream(EventLoop& loop, FileDescriptor socket, TcpStreamCallbacks 
 TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
                      TcpStreamCallbacks callbacks, const TcpStreamOptions& options)
     : TcpStream(loop, remote_address,
-                connect_tcp_socket(remote_address, options.source_ip,
-                                   {.max_segment_size = options.max_segment_size}),
+                connect_tcp_socket(
+                    remote_address, options.source_ip,
+                    {.max_segment_size = options.max_segment_size, .uses_reno = options.uses_reno}),
                 std::move(callbacks), options) {}
 
 TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
@@ -318,6 +319,10 @@ void TcpStream::set_keepalive_time(Duration idle_time) {
 
 void TcpStream::set_max_unsent_size(int size) {
   set_socket_option(state_->socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
+}
+
+void TcpStream::set_reno_enabled(bool is_enabled) {
+  net::set_reno_enabled(state_->socket, is_enabled);
 }
 
 std::size_t TcpStream::read_peer_window_size() const {

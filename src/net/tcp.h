@@ -55,7 +55,9 @@ struct TcpStreamOptions {
   // For outgoing connections only.
   Duration connect_timeout = 3s;
   std::optional<IpAddress> source_ip;
-  int max_segment_size = 0;  // As in TcpConnectOptions.
+  // These two are as in TcpConnectOptions.
+  int max_segment_size = 0;
+  bool uses_reno = false;
   // Acknowledgements, including that of the SYN, share a segment with the next data. For a protocol
   // in which the client sends first and the two sides alternate.
   bool delays_acknowledgements = false;
@@ -105,6 +107,7 @@ class TcpStream {
   void set_keepalive_time(Duration idle_time);
   // The kernel takes no more from the write queue while it has about `size` unsent bytes.
   void set_max_unsent_size(int size);
+  void set_reno_enabled(bool is_enabled);
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);
 

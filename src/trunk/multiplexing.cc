@@ -78,7 +78,7 @@ void EnvelopeBatch::add_message(std::size_t receiver_index, ByteView message) {
 }
 
 void EnvelopeBatch::move_entries(Bytes& queue) {
-  net::append_bytes(queue, entries_);
+  queue.empty() ? queue.swap(entries_) : net::append_bytes(queue, entries_);
   net::reset_buffer(entries_);
   entry_offsets_.clear();
 }

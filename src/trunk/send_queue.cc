@@ -19,8 +19,7 @@ bool is_frame(ByteView message) {
 bool SendQueue::take_outbox(MonotonicTime now) {
   const std::scoped_lock lock(shared_.outbox_mutex);
   if (shared_.outbox.empty()) return false;
-  unsent_.push_back({now, shared_.outbox});
-  net::reset_buffer(shared_.outbox);
+  unsent_.push_back({now, net::take_buffer(shared_.outbox)});
   return true;
 }
 

@@ -16,6 +16,7 @@ TrunkAcceptor::TrunkAcceptor(TrunkHubs& hubs,
       Port& port = hubs_[hub_index].ports.emplace_back();
       port.server.emplace(options, make_callbacks(hub_index, worker_index));
     }
+    net::set_reno_enabled(sockets[worker_index], true);
     listeners_.emplace_back(hubs.get_hub(0).get_loop(), std::move(sockets[worker_index]),
                             std::bind_front(&TrunkAcceptor::assign_connection, this, worker_index));
   }

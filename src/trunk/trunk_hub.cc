@@ -22,7 +22,8 @@ net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> 
           .alpn = std::string(kSharedAlpn),
           .fallback_alpns = {std::string(kUnsharedAlpn)},
           .max_message_size = kMaxChannelMessageSize,
-          .max_queued_bytes = SIZE_MAX};
+          .max_queued_bytes = SIZE_MAX,
+          .uses_reno = true};
 }
 
 TrunkHub::TrunkHub(net::EventLoop& loop, const HubOptions& options,
@@ -131,8 +132,7 @@ void TrunkHub::queue_input(ConnectionId id, const Envelope& envelope) {
 void TrunkHub::post_input() {
   for (Worker& worker : workers_) {
     if (worker.input.empty()) continue;
-    worker.trunks->post_event(worker.input);
-    net::reset_buffer(worker.input);
+    worker.trunks->post_event(net::take_buffer(worker.input));
   }
   update_read_pause();
 }
@@ -202,6 +202,8 @@ net::SegmentCounts TrunkHub::measure_link(MonotonicTime now, Connection& connect
     connection.reordering_delay = {};
   }
   connection.shared->link_delay = std::max(counts.queue_delay, connection.reordering_delay);
+  if (connection.link.add_sample(now, counts))
+    connection.channel.set_reno_enabled(!connection.link.is_congested());
   return counts;
 }
 
@@ -231,7 +233,8 @@ void TrunkHub::sample_connections() {
   }
   // Reads are batched too, so that the workers wake less often.
   if (!min_batch_interval_) min_batch_interval_ = loop_.get_batch_interval();
-  loop_.set_batch_interval(std::max(*min_batch_interval_, write_interval_ / 4));
+  batch_interval_ = write_interval_ / 2;
+  loop_.set_batch_interval(std::max(*min_batch_interval_, get_batch_interval()));
   const std::scoped_lock lock(samples_mutex_);
   samples_ = std::move(samples);
 }

@@ -5,6 +5,7 @@
 
 #include "net/message_channel.h"
 #include "service/metrics.h"
+#include "trunk/link_condition.h"
 #include "trunk/send_queue.h"
 #include "trunk/worker_trunks.h"
 
@@ -36,6 +37,8 @@ class TrunkHub {
   // These are thread-safe.
   [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
+  // For a loop that handles the trunks' messages.
+  [[nodiscard]] Duration get_batch_interval() const { return batch_interval_; }
   // Of the open connections, at most 100 ms old.
   [[nodiscard]] std::vector<ConnectionSample> list_samples() const;
 
@@ -74,6 +77,7 @@ class TrunkHub {
     MonotonicTime received_at = net::read_monotonic_time();
     Duration reordering_delay{};  // From then until a segment last arrived behind a gap.
     std::uint32_t out_of_order_count = 0;
+    LinkCondition link;
     Duration requested_interval{};  // By the peer.
     Duration announced_interval{};
   };
@@ -101,6 +105,7 @@ class TrunkHub {
 
   std::atomic<bool> is_write_scheduled_ = false;
   Duration write_interval_{};
+  std::atomic<Duration> batch_interval_{};
   std::uint64_t message_count_ = 0;  // Of both directions, since the latest sample.
   MonotonicTime sampled_at_ = options_.tick_origin;
   mutable std::mutex samples_mutex_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "trunk/link_condition.h"
 #include "trunk/write_interval.h"
 
 namespace sigedge::trunk {
@@ -85,6 +86,21 @@ TEST(WriteIntervalTest, GrowsWithAQueueButNotWithDelayedAcknowledgements) {
   EXPECT_EQ(compute_congested_write_interval(40ms), 0s);
   EXPECT_GT(compute_congested_write_interval(100ms), kMaxWriteInterval);
   EXPECT_LT(compute_congested_write_interval(3s), timing::kPingInterval / 2);
+}
+
+TEST(LinkConditionTest, IsCongestedForThirtySecondsAfterLossOrQueue) {
+  const MonotonicTime start{1h};
+  LinkCondition link;
+  net::SegmentCounts counts{500, 500, 20, 40ms};
+  EXPECT_FALSE(link.add_sample(start, counts));
+  counts = {550, 550, 24};
+  EXPECT_TRUE(link.add_sample(start + 1s, counts));
+  EXPECT_FALSE(link.add_sample(start + 30s, counts));
+  EXPECT_TRUE(link.is_congested());
+  EXPECT_TRUE(link.add_sample(start + 31s, counts));
+  EXPECT_FALSE(link.is_congested());
+  counts.queue_delay = 41ms;
+  EXPECT_TRUE(link.add_sample(start + 32s, counts));
 }
 
 }  // namespace
