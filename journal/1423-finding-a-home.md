@@ -49,7 +49,7 @@ Gateways look for a phone in its token's region and that cell's partner. After a
 | Move, and return if the registrar challenges | Two handshakes, and the same end as the first option |
 | **Renew early at the application's own refresh, and hold the challenge until the new flow works** | Chosen. The answer then registers the new flow. Other renewals keep the region |
 
-"Early" is within half of the lifetime that the renewal would leave: 45 to 90 minutes by default.
+"Early" is within half of the lifetime that the renewal would leave: 45 to 90 minutes by default. A process that has resumed a flow does not know its predecessor's bindings, so it keeps the region too, until it has registered.
 
 ## Phones of 0.4.0
 

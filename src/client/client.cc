@@ -134,7 +134,6 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
   failed_addresses_.push_back(handshake_address_);
-  may_leave_pinned_region_ = false;
   if (homes_ && handshake_reason_ != HandshakeReason::kAdmissionCheck)
     homes_->record_failure(/*is_overload=*/retry_after > 0s);
   // Backs off only after every configured address, or 3 of many, has failed.
@@ -175,14 +174,12 @@ void Client::handle_redirect(MonotonicTime now, HomeList homes) {
   handshake_allowed_at_ = now;
 }
 
-bool Client::handle_registration_challenge(MonotonicTime now, bool will_be_answered) {
-  is_region_pinned_ = true;
-  if (!will_be_answered || !homes_ || homes_->list_homes().size() < 2 || !current_flow_ ||
-      next_flow_ || handshake_allowed_at_ > now || handshake_failure_count_ != 0 ||
+bool Client::try_renew_early(MonotonicTime now) {
+  if (!homes_ || homes_->list_homes().size() < 2 || !current_flow_ || next_flow_ ||
+      handshake_allowed_at_ > now || handshake_failure_count_ != 0 ||
       !current_flow_->is_renewal_near(now)) {
     return false;
   }
-  may_leave_pinned_region_ = true;
   current_flow_->request_renewal();
   return true;
 }
@@ -482,7 +479,7 @@ void Client::select_handshake_destinations(MonotonicTime now, HandshakeRequest& 
     if (is_renewal && flow->is_connected()) {
       for (const RouteStatus& route : flow->list_routes()) routes.push_back(route.address);
     }
-    attempts = homes_->start_race(routes, is_region_pinned_ && !may_leave_pinned_region_);
+    attempts = homes_->start_race(routes, is_region_pinned_);
     request.home_scope = homes_->get_scope();
   } else if (!is_renewal || flow->has_traffic_classes()) {
     // A proxy of release 0.4.0 gives no priority to a renewal with a HomeRequest.
@@ -507,7 +504,6 @@ SocketAddress Client::translate_handshake_address(const SocketAddress& address) 
 }
 
 void Client::record_homes(const FlowGrant& grant) {
-  may_leave_pinned_region_ = false;
   if (!grant.extension || grant.extension->homes.empty()) return homes_.reset();
   homes_ = std::make_unique<HomeSelector>();
   homes_->record_grant(grant.extension->homes);

@@ -63,10 +63,11 @@ class Client final : private SenderLink {
   void handle_stream_loss(MonotonicTime now, const SocketAddress& address);
   // Obtains a new flow at once, and keeps using the current one until the new one answers.
   void renew_flow(MonotonicTime now);
-  // Call when the registrar has challenged a REGISTER. Only the application can then register the
-  // phone in another region, so later renewals keep the region. If the application is about to
-  // answer and a renewal is near, this starts it, lets it change the region, and returns true.
-  bool handle_registration_challenge(MonotonicTime now, bool will_be_answered);
+  // While `is_pinned`, a renewal keeps the region, because nobody would register the phone in
+  // another.
+  void set_region_pinned(bool is_pinned) { is_region_pinned_ = is_pinned; }
+  // Starts a renewal that is near, if that could change the region. Returns whether it has.
+  bool try_renew_early(MonotonicTime now);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
@@ -157,8 +158,7 @@ class Client final : private SenderLink {
   bool uses_nat64_ = false;
 
   bool is_region_pinned_ = false;
-  bool may_leave_pinned_region_ = false;  // In the running renewal.
-  std::unique_ptr<HomeSelector> homes_;   // Null in a single cell.
+  std::unique_ptr<HomeSelector> homes_;  // Null in a single cell.
 
   // Of the fragments that `sender_` is sending.
   std::optional<GatewayNameFrame> gateway_name_;

@@ -35,8 +35,12 @@ std::optional<std::uint64_t> make_ordering_key(const sip::Message& message) {
   return std::hash<std::string_view>()(message.get_value(sip::HeaderType::kCallId));
 }
 
+bool is_registration_response(const sip::Message& message) {
+  return message.is_valid() && !message.is_request() && message.cseq_method == "REGISTER";
+}
+
 bool is_registration_challenge(const sip::Message& message) {
-  return message.is_valid() && !message.is_request() && message.cseq_method == "REGISTER" &&
+  return is_registration_response(message) &&
          (message.status_code == 401 || message.status_code == 407);
 }
 
@@ -61,6 +65,8 @@ Result<> Session::resume_flow(const DeviceTime& now, ByteView state) {
     for (const RouteEntry& entry : saved->grant.routes.entries)
       options_.proxy_addresses.push_back(entry.address);
   }
+  // This process cannot renew the registrations of an earlier one.
+  client_->set_region_pinned(true);
   identity_ = saved->grant.identity;
   certificate_serial_ = handshake_options_.tls_context->get_certificate_info().serial;
   record_grant(saved->grant, saved->estimate_cluster_time(now));
@@ -167,7 +173,10 @@ void Session::handle_timeout(MonotonicTime now) {
   now_ = now;
   if (get_handshake_deadline() <= now) finish_handshake(handshake_->state.make_timeout_failure());
   if (get_race_deadline() <= now) advance_race();
-  if (challenge_deadline_ <= now) release_challenges();
+  if (challenge_deadline_ <= now) {
+    cancel_handshake(now);
+    release_challenges();
+  }
   close_streams_unused_since(now - get_stream_idle_timeout());
   if (expiry_report_deadline_ <= now) {
     expiry_report_deadline_ = kNoDeadline;
@@ -425,7 +434,7 @@ void Session::record_grant(const FlowGrant& grant, ClusterTime cluster_time) {
 void Session::deliver_isolated_message(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   const bool is_for_application = registration_renewer_.receive_message(now_, parsed);
-  handle_registration_challenge(parsed, is_for_application);
+  update_region_pin(parsed, is_for_application);
   if (!is_for_application) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
@@ -440,15 +449,23 @@ void Session::deliver_isolated_message(Bytes message) {
   if (!response.empty()) internal_messages_.push_back(std::move(response));
 }
 
-void Session::handle_registration_challenge(const sip::Message& response, bool is_for_application) {
-  if (is_registration_challenge(response) &&
-      client_->handle_registration_challenge(now_, is_for_application)) {
+// After a challenge, only the application can register the phone in another region. So the region
+// can change only while the application waits for one.
+void Session::update_region_pin(const sip::Message& response, bool is_for_application) {
+  if (!is_registration_response(response) || challenge_deadline_ != kNoDeadline) return;
+  const bool is_challenge = is_registration_challenge(response);
+  was_registration_challenged_ |= is_challenge;
+  if (is_challenge && is_for_application && client_->try_renew_early(now_)) {
     challenge_deadline_ = now_ + kMaxChallengeDelay;
+    client_->set_region_pinned(false);
+  } else if (is_challenge || response.status_code / 100 == 2) {
+    client_->set_region_pinned(was_registration_challenged_);
   }
 }
 
 void Session::release_challenges() {
-  challenge_deadline_ = kNoDeadline;
+  if (std::exchange(challenge_deadline_, kNoDeadline) == kNoDeadline) return;
+  client_->set_region_pinned(true);
   for (Bytes& challenge : std::exchange(held_challenges_, {}))
     application_events_.emplace_back(MessageReceived{std::move(challenge)});
 }

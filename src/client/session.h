@@ -163,7 +163,7 @@ class Session final : private ClientOutput {
   void advance_race();
   void finish_race(std::size_t winner_index);
   void close_handshake_streams(bool may_reset);
-  void handle_registration_challenge(const sip::Message& response, bool is_for_application);
+  void update_region_pin(const sip::Message& response, bool is_for_application);
   void release_challenges();
   [[nodiscard]] std::optional<std::size_t> find_attempt(StreamId stream_id) const;
   [[nodiscard]] MonotonicTime get_race_deadline() const;
@@ -209,6 +209,7 @@ class Session final : private ClientOutput {
   std::optional<RunningHandshake> handshake_;
   std::optional<Handshake> redirected_handshake_;  // The next one continues it.
   bool is_stream_open_reported_ = false;
+  bool was_registration_challenged_ = false;
   // The application's answer to these must go through the flow that is being renewed.
   std::vector<Bytes> held_challenges_;
   MonotonicTime challenge_deadline_ = kNoDeadline;

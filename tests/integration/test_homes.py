@@ -108,6 +108,26 @@ def test_draining_cell_moves_its_phones_with_one_renewal(start_cluster, regions,
     assert count_flows(cells, 1 - home) == 1
 
 
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_guest_renews_in_the_partner_before_its_flow_expires(start_cluster, fault):
+    cells = start_cluster(
+        regions=3, proxies=2, keepalive_interval_s=1, overrides={"proxy.flow.lifetime_s": 20}
+    )
+    agent = cells.start_agent()
+    home = find_serving_proxy(cells, agent).cell_id
+    partner = (home + 1) % 3
+    stores = cells.get_cell_nodes(partner, "store")
+    wait_until(
+        lambda: sum(store.get_metric("sigedge_store_guest_records") for store in stores) >= 2,
+        "the partner has the record",
+    )
+    for node in cells.get_cell_nodes(home):
+        getattr(node, fault)()
+    wait_until(lambda: count_flows(cells, partner) == 1, "the guest has renewed")
+    assert agent.get_metric("sigedge_agent_handshakes_total", result="failed") == 0
+    assert agent.read_log().count("state=connecting") <= 1
+
+
 @pytest.mark.slow
 @require_release()
 def test_released_phone_renews_in_its_own_cell_until_that_drains(start_cluster):

@@ -112,6 +112,16 @@ class SessionHomeTest : public testing::Test {
     }
   }
 
+  void challenge_until_renewal() {
+    while (streams_.empty()) {
+      wait_for(1s, /*stops_at_stream=*/true);
+      ASSERT_THAT(streams_, testing::IsEmpty());
+      message_count_ = 0;
+      receive_challenge();
+      advance_time(0s);
+    }
+  }
+
   const HomeList homes_{{1, {{.port = 10}, {.port = 11}}}, {2, {{.port = 20}, {.port = 21}}}};
   const Epoch epoch_{{1}};
   FlowId flow_id_;
@@ -175,19 +185,24 @@ TEST_F(SessionHomeTest, RenewalKeepsItsRegionIfOnlyTheApplicationCanRegister) {
 
 TEST_F(SessionHomeTest, ChallengeNearTheRenewalWaitsForTheFlowOfTheNearestRegion) {
   connect_to_home();
-  while (streams_.empty()) {
-    wait_for(1s, /*stops_at_stream=*/true);
-    ASSERT_THAT(streams_, testing::IsEmpty());
-    message_count_ = 0;
-    receive_challenge();
-    advance_time(0s);
-  }
+  challenge_until_renewal();
   advance_time(HomeSelector::kRegionMargin);
   accept_stream(20);
   EXPECT_EQ(message_count_, 0);
   grant_flow(20);
   EXPECT_EQ(session_.get_status().serving_address.port, 20);
   EXPECT_EQ(message_count_, 1);
+}
+
+TEST_F(SessionHomeTest, RenewalThatOutlastsItsChallengeIsRepeatedInTheSameRegion) {
+  connect_to_home();
+  challenge_until_renewal();
+  advance_time(HomeSelector::kRegionMargin);
+  accept_stream(20);
+  send_to_phone(20, encode_verdict({.is_admitted = true}));
+  wait_for(4500ms);
+  EXPECT_EQ(message_count_, 1);
+  EXPECT_THAT(list_open_ports(), ElementsAre(10));
 }
 
 TEST(TokenIdentityTest, IsTheSubjectOfAJwt) {

@@ -139,7 +139,12 @@ TEST(TestVectorTest, HandshakeMessagesMatch) {
   EXPECT_EQ(copy_bytes(encode_preamble({})), read_vector("new_flow_preamble"));
   EXPECT_EQ(copy_bytes(encode_preamble(make_renewal_preamble(flow_id, renewal_key, kVectorTime))),
             read_vector("renewal_preamble"));
-  EXPECT_EQ(copy_bytes(encode_verdict({false, 1500ms})), read_vector("refusal_verdict"));
+  Preamble preamble = make_renewal_preamble(flow_id, renewal_key, kVectorTime);
+  preamble.home = {HomeKey{0x1234}, HomeScope::kThisRegion};
+  EXPECT_EQ(copy_bytes(encode_preamble(preamble)), read_vector("home_preamble"));
+  EXPECT_EQ(encode_verdict({.homes = {{0x01020304, {*parse_socket_address("192.0.2.1:7400")}}}}),
+            read_vector("redirect_verdict"));
+  EXPECT_EQ(encode_verdict({false, 1500ms}), read_vector("refusal_verdict"));
 
   const auto grant =
       std::get<FlowGrant>(decode_flow_response(read_vector("grant_response")).value());
@@ -174,6 +179,10 @@ RC_GTEST_PROP(HandshakeMessageTest, AcceptsOnlyCanonicalEncodings, ()) {
     if (const auto decoded = decode(bytes)) RC_ASSERT(copy_bytes(encode(*decoded)) == bytes);
   };
   check(read_vector("renewal_preamble"), decode_preamble, encode_preamble);
+  check(read_vector("home_preamble"), decode_preamble, encode_preamble);
+  check(read_vector("redirect_verdict"), decode_verdict, encode_verdict);
+  check(encode_flow_response(FlowGrant{.extension = {{1, {{2, {SocketAddress{}}}}}}}),
+        decode_flow_response, encode_flow_response);
   check(read_vector("refusal_verdict"), decode_verdict, encode_verdict);
   check(read_vector("grant_response"), decode_flow_response, encode_flow_response);
   check(copy_bytes(encode_flow_request({})), decode_flow_request, encode_flow_request);
