@@ -52,7 +52,9 @@ class CellRouter {
   [[nodiscard]] bool is_busy() const { return sender_.has_lookups() || client_.has_requests(); }
   // Returns whether a phone's message may be waiting for a link, or be lost with one.
   [[nodiscard]] bool has_failed_link() const {
-    return client_.count_cells(CellState::kConnecting) != 0;
+    return client_.count_cells(CellState::kConnecting) +
+               client_.count_cells(CellState::kUnreachable) !=
+           0;
   }
 
   CellSender& get_sender() { return sender_; }

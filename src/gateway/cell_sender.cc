@@ -145,7 +145,9 @@ CellId CellSender::select_first_cell(MonotonicTime now, const sip::FlowMessage& 
 
 void CellSender::add_candidates(Lookup& lookup) const {
   const sip::FlowMessage& message = lookup.message;
-  for (const CellId cell : list_candidate_cells(*map_, message.key.endpoint, *message.cells)) {
+  sip::RecipientCells cells = *message.cells;
+  cells.is_in_dialog |= lookup.searches_all_regions;
+  for (const CellId cell : list_candidate_cells(*map_, message.key.endpoint, cells)) {
     if (std::ranges::count(lookup.attempts, cell, &Attempt::cell) == 0)
       lookup.attempts.push_back({cell});
   }
@@ -207,6 +209,12 @@ void CellSender::advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup) 
   if (is_sending) {
     if (now >= lookup.deadline) finish_lookup(id, lookup, SendOutcome::kTimedOut);
     return;
+  }
+  // A phone that handshakes while its home is down gets a flow in the nearest other region.
+  if (is_cut_off && !is_awaited && has_time &&
+      client_.has_failed_since(message.cells->home, MonotonicTime::min()) &&
+      !std::exchange(lookup.searches_all_regions, true)) {
+    return changed_ids_.push_back(id);
   }
   const bool awaits_guest = is_cut_off && may_become_guest(now, message);
   if (awaits_guest && !std::exchange(lookup.is_reported, true)) {

@@ -81,6 +81,7 @@ class CellSender {
     std::size_t charged_size = 0;  // In `content_bytes_`.
     int check_count = 0;
     bool is_searching = false;  // Each candidate gets a query for all proxies; the home, a copy.
+    bool searches_all_regions = false;
     bool may_have_arrived = false;
     bool is_reported = false;
     std::optional<CellOutcome> refusal;

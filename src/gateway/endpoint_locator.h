@@ -84,7 +84,8 @@ class EndpointLocator {
   // Returns the usable candidates, ordered by the health of their trunks.
   RankedProxies rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
-  void record_doubt(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
+  // Returns whether no candidate is left without a doubt.
+  bool record_doubt(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);
   // Returns how many proxies it has asked. Requires a number from kFirstCellQueryNumber upward.
   std::size_t send_queries(MonotonicTime now, const PresenceQuery& query, QueryScope scope);

@@ -58,7 +58,7 @@ class RelayOutput : public TrunkOutput {
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
   virtual void report_path(const PathReport& /*path*/) {}
-  // Every likely proxy has discarded its copy of the message, and the others are being asked.
+  // Every likely proxy has discarded its copy of the message, or doubts that it arrives.
   virtual void report_search(std::uint64_t /*message_number*/) {}
   virtual void report_presence(std::uint32_t /*query_number*/, bool /*is_present*/) {}
 };

@@ -120,6 +120,12 @@ class MessageSender {
     return message != nullptr ? ByteView(message->content) : ByteView();
   }
 
+  // Returns the highest number of a pending message for `peer`, or 0.
+  [[nodiscard]] std::uint64_t get_last_pending_number(const EndpointId& peer) const {
+    const auto entry = peers_.find(peer);
+    return entry != peers_.end() ? entry->second.messages.rbegin()->first : 0;
+  }
+
   // Returns a number that no message will have.
   std::uint64_t reserve_message_number() { return ++last_number_; }
   void skip_message_numbers(std::uint64_t count) { last_number_ += count; }

@@ -1,6 +1,7 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/value_generator.h"
+#include "gateway/cell_messages.h"
 #include "protocol/datagram.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/flow_id.h"
@@ -60,6 +61,22 @@ void test_trunk_message(ByteView input) {
                    });
 }
 
+FuzzTarget make_cell_link_target() {
+  using namespace gateway;
+  FuzzTarget target{"cell_link", [](ByteView input) {
+                      check_round_trip(input, decode_cell_message, encode_cell_message);
+                    }};
+  const ByteView content = to_byte_view("BYE");
+  for (const CellMessage& message : std::initializer_list<CellMessage>{
+           CellRequest{.body = DownlinkRequest{.content = content}},
+           CellRequest{.body = PresenceRequest{}},
+           CellRequest{.body = UplinkMessage{.identity = "alice", .content = content}}, CellReply{},
+           LinkStatus{}, CancelNotice{}, PathNotice{}}) {
+    target.seed_inputs.push_back(encode_cell_message(message));
+  }
+  return target;
+}
+
 FuzzTarget make_handshake_target() {
   const FlowGrant grant = make_flow_grant(0);
   const Bytes renewal = copy_bytes(encode_preamble(make_renewal_preamble(
@@ -109,7 +126,8 @@ std::vector<FuzzTarget> make_protocol_targets() {
     frames.seed_inputs.push_back(ValueGenerator(input).generate_frames(kMaxPlaintextSize));
     trunk.seed_inputs.push_back(ValueGenerator(input).generate_trunk_message());
   }
-  return {make_datagram_target(), frames, trunk, make_handshake_target(), make_record_target()};
+  return {make_datagram_target(), frames, trunk, make_cell_link_target(), make_handshake_target(),
+          make_record_target()};
 }
 
 }  // namespace sigedge::fuzz

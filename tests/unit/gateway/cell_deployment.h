@@ -25,7 +25,8 @@ class CellDeployment {
     kAbsent,
     kPresent,
     kSilent,
-    kStale,  // The proxy discards messages, but answers a query as present.
+    kStale,    // The proxy discards messages, but answers a query as present.
+    kOverdue,  // The proxy forwards messages, and reports that the phone may have left.
   };
 
   struct Received {
@@ -306,6 +307,8 @@ class CellDeployment {
     if (fragment == nullptr) return;
     message_numbers_.insert(fragment->message_id.number);
     if (phone == Phone::kSilent) return;
+    if (phone == Phone::kOverdue)
+      return send_from_proxy(gateway, PresenceReport{endpoint_, 0, true});
     if (phone != Phone::kPresent || relayed->endpoint != endpoint_) {
       return send_from_proxy(gateway, make_absence_report(*relayed));
     }

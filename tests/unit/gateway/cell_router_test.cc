@@ -200,14 +200,16 @@ TEST_F(CellRouterTest, GivesAllCopiesOneNumberAndCancelsTheOthersAtTheFirstAck) 
       testing::AllOf(testing::SizeIs(3), testing::Each(testing::Ge(kFirstGlobalMessageNumber))));
 }
 
-TEST_F(CellRouterTest, AsksThePartnerAsSoonAsTheHomesProxiesDiscardAMessage) {
+TEST_F(CellRouterTest, AsksThePartnerAsSoonAsTheHomesProxiesDiscardOrDoubtAMessage) {
   start_cells();
-  phones_ = {Phone::kStale, Phone::kPresent, Phone::kAbsent};
-  for (const std::size_t cell : {0, 1, 2}) {
-    send_request("INVITE", cell, 0);
-    EXPECT_LT(get_phone_delay(), 5 * kLinkDelay + 20ms);
+  for (const Phone home_state : {Phone::kStale, Phone::kOverdue}) {
+    phones_ = {home_state, Phone::kPresent, Phone::kAbsent};
+    for (const std::size_t cell : {0, 1, 2}) {
+      send_request("INVITE", cell, 0, 31s);
+      EXPECT_LT(get_phone_delay(), 5 * kLinkDelay + 20ms);
+    }
   }
-  EXPECT_EQ(phone_input_.size(), 3U);
+  EXPECT_EQ(phone_input_.size(), 6U);
 }
 
 TEST_F(CellRouterTest, RingsAPhoneThatHasReturnedFromThePartner) {
@@ -306,6 +308,15 @@ TEST_F(CellRouterTest, LooksInOtherRegionsOnlyInsideADialog) {
   send_dialog_request("BYE", 0, 0);
   EXPECT_THAT(list_core_input(), ElementsAre("430 no-flow in 0"));
   EXPECT_THAT(list_phone_input(), ElementsAre("BYE in 2"));
+}
+
+TEST_F(CellRouterTest, LooksInOtherRegionsWhileTheHomeIsDown) {
+  start_cells();
+  set_cell_paused(0, true);
+  advance_time(40s);
+  phones_[2] = Phone::kPresent;
+  send_request("INVITE", 1, 0);
+  EXPECT_THAT(list_phone_input(), ElementsAre("INVITE in 2"));
 }
 
 TEST_F(CellRouterTest, LetsAByeWaitForAFlowInAnyCell) {
