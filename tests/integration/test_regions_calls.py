@@ -12,7 +12,9 @@ import pytest
 from harness.kamailio_network import (
     KamailioNetwork, answer_call, cancel_call, end_call, start_call,
 )
-from harness.processes import list_process_ids, pause_processes, run_command
+from harness.network_namespace import drop_tcp_ports
+from harness.ports import Address
+from harness.processes import list_process_ids, pause_processes
 from harness.pushed_app import PUSH_PARAMETERS, receive_push
 from harness.sip_dialog import ANONYMOUS_ADDRESS
 from harness.sip_message import SipMessage
@@ -120,19 +122,11 @@ def kill_region(network, index):
 
 @contextlib.contextmanager
 def cut_cell_links(network):
-    """The module has its own network namespace."""
     cells = tomllib.loads((network.cluster.directory / "cells.toml").read_text())["cell"]
-    ports = ", ".join(
-        address.rpartition(":")[2]
-        for cell in cells for gateway in cell["gateways"] for address in gateway["addresses"]
-    )
-    rules = f"tcp dport {{ {ports} }} drop; tcp sport {{ {ports} }} drop;"
-    run_command("nft", f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}")
-    try:
+    gateways = [gateway for cell in cells for gateway in cell["gateways"]]
+    with drop_tcp_ports(Address.parse(gateway["addresses"][0]).port for gateway in gateways):
         yield
-    finally:
-        run_command("nft", "delete table ip cut")
-        wait_for_links(network)
+    wait_for_links(network)
 
 
 def test_core_node_lists_only_its_own_gateways(network):

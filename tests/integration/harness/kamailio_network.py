@@ -10,6 +10,7 @@ from typing import Any
 
 from harness.cluster import Cluster
 from harness.kamailio import DOMAIN, CoreNode
+from harness.network_namespace import drop_tcp_ports
 from harness.node import Node
 from harness.ports import Address, PortAllocator
 from harness.sip_message import SipMessage
@@ -143,13 +144,15 @@ class KamailioNetwork(contextlib.ExitStack):
         return core
 
     def _start_agent(self, identity: str, region: int | None) -> Node:
-        """With `region`, the agent is configured with only that region's proxies."""
+        """All regions are equally near, so any but `region` is unreachable for the handshake."""
+        if region is None:
+            return self.cluster.start_agent(identity)
         path = self.cluster.write_agent_config(*self.cluster.issue_phone_credential(identity))
-        if region is not None:
-            proxies = [node for node in self.cluster.proxies if node.region == f"region-{region}"]
-            line = f"proxies = {json.dumps([str(proxy.address) for proxy in proxies])}"
-            path.write_text(re.sub(r"(?ms)^proxies = \[.*?\]$", line, path.read_text()))
-        return self.cluster.start_agent(config_path=path)
+        proxies = [node for node in self.cluster.proxies if node.region == f"region-{region}"]
+        line = f"proxies = {json.dumps([str(proxy.address) for proxy in proxies])}"
+        path.write_text(re.sub(r"(?ms)^proxies = \[.*?\]$", line, path.read_text()))
+        with drop_tcp_ports(node.address.port for node in set(self.cluster.proxies) - set(proxies)):
+            return self.cluster.start_agent(config_path=path)
 
     @contextlib.contextmanager
     def open_phone_factory(self, ports: PortAllocator) -> Iterator[Callable[..., UserAgent]]:

@@ -8,7 +8,7 @@ import socket
 import struct
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
@@ -162,3 +162,16 @@ class DatagramCapture(socket.socket):
             source = Address(socket.inet_ntoa(source_ip), source_port)
             destination = Address(socket.inet_ntoa(destination_ip), destination_port)
             datagrams.append(CapturedDatagram(source, destination, packet[28:]))
+
+
+@contextlib.contextmanager
+def drop_tcp_ports(ports: Iterable[int]) -> Iterator[None]:
+    """Drop the segments from and to `ports`, in the module's own network namespace."""
+    port_set = f"{{ {', '.join(map(str, ports))} }}"
+    rules = f"tcp dport {port_set} drop; tcp sport {port_set} drop;"
+    chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
+    run_command("nft", f"table ip dropped_ports {{ {chain}; }}")
+    try:
+        yield
+    finally:
+        run_command("nft", "delete table ip dropped_ports")
