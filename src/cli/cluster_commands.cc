@@ -7,12 +7,14 @@
 
 #include <algorithm>
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
 #include "cli/node_commands.h"
 #include "cli/table.h"
 #include "cluster/cell_files.h"
+#include "cluster/cell_tasks.h"
 #include "cluster/config_files.h"
 #include "cluster/core_files.h"
 #include "cluster/etcd_members.h"
@@ -20,7 +22,9 @@
 #include "cluster/initial_map.h"
 #include "cluster/operations.h"
 #include "cluster/plan_file.h"
+#include "cluster/record_distribution.h"
 #include "cluster/redundancy.h"
+#include "cluster/running_nodes.h"
 #include "cluster/upgrade.h"
 #include "net/file.h"
 #include "net/socket.h"
@@ -61,15 +65,6 @@ Result<net::FileDescriptor> lock_cluster_directory(const fs::path& directory) {
   return file;
 }
 
-// Makes the `cluster up` of `directory`, if there is one, start its added nodes.
-void notify_supervisor(const fs::path& directory) {
-  const net::FileDescriptor file(::open((directory / kLockFileName).c_str(), O_RDWR | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0) {
-    ::kill(lock.l_pid, SIGUSR1);
-  }
-}
-
 // Moves the files of an earlier local cluster to DIRECTORY/previous-N.
 Result<> archive_local_plan(const fs::path& directory) {
   const Result<Plan> previous = cluster::load_plan(directory);
@@ -98,30 +93,6 @@ Result<> check_data_directory_unused(const fs::path& data_directory) {
       data_directory.string());
 }
 
-Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments) {
-  std::vector<std::string> entries = arguments.hosts;
-  if (!arguments.hosts_path.empty()) {
-    const Result<std::string> text = net::read_text_file(arguments.hosts_path);
-    if (!text) return text.error();
-    std::istringstream lines(*text);
-    for (std::string line; std::getline(lines, line);) {
-      line = line.substr(0, line.find('#'));
-      absl::StripAsciiWhitespace(&line);
-      if (!line.empty()) entries.push_back(line);
-    }
-    if (entries.empty()) {
-      return make_error("{} is empty, expected one host per line", arguments.hosts_path);
-    }
-  }
-  std::vector<cluster::Host> hosts;
-  for (const std::string& entry : entries) {
-    const Result<cluster::Host> host = cluster::resolve_host(entry);
-    if (!host) return host.error();
-    hosts.push_back(*host);
-  }
-  return hosts;
-}
-
 // Uses a temporary file, because a local cluster has no agent.toml until it is ready.
 Result<> check_agent_config(const Plan& plan) {
   const fs::path path = plan.directory / "config" / cluster::kAgentConfigFileName;
@@ -146,16 +117,6 @@ Result<> check_plan_configs(const Plan& plan) {
     }
   }
   return result;
-}
-
-Result<std::vector<std::string>> parse_core_addresses(const std::string& text) {
-  std::vector<std::string> addresses = absl::StrSplit(text, ',');
-  for (std::string& address : addresses) {
-    absl::StripAsciiWhitespace(&address);
-    const auto resolved = net::resolve_addresses(address);
-    if (!resolved) return make_error("--core: {}", resolved.error().message);
-  }
-  return addresses;
 }
 
 Result<> add_cell_options(const PlanArguments& arguments, cluster::PlanOptions& options) {
@@ -202,18 +163,6 @@ Result<Plan> create_checked_plan(const fs::path& directory, const cluster::PlanO
     return checked.error();
   }
   return plan;
-}
-
-void print_nodes(const Plan& plan, const std::vector<const Node*>& nodes) {
-  Table table = {{"NAME", "HOST", "ZONE", "ADDRESS", "ADMIN"}};
-  if (plan.has_cells()) table.back().emplace_back("CELL");
-  for (const Node* node : nodes) {
-    table.push_back({node->name + (node->is_spare ? " (spare)" : ""), node->host_name,
-                     node->get_zone_name(), node->format_address(node->address),
-                     node->format_address(node->admin_address)});
-    if (plan.has_cells()) table.back().push_back(plan.get_cell(node->cell_id).name);
-  }
-  print_table(table);
 }
 
 bool has_controlling_terminal() {
@@ -306,6 +255,93 @@ Result<CellId> select_member_cell(const Plan& plan, const MembershipArguments& a
                     plan.get_cell(default_id).name, arguments.target);
 }
 
+Result<> drain_planned_node(Plan& plan, const std::string& name,
+                            const cluster::OperationOptions& options) {
+  const Node node = **plan.find_node(name);
+  if (node.role == cluster::Role::kControl) {
+    if (Result<> lost = options.is_lost ? cluster::check_node_lost(node) : Result<>(); !lost)
+      return lost;
+    return cluster::remove_etcd_member(plan, name, options);
+  }
+  if (Result<> drained = cluster::drain_node(plan, node, options); !drained) return drained;
+  const std::size_t activation_count = node.make_next_activation_count();
+  Result<cluster::AdminConnection> admin =
+      cluster::open_admin_connection(plan.select_cell(node.cell_id));
+  const Result<> written =
+      admin ? admin->control.write_deactivation(name, activation_count) : admin.error();
+  if (!written) {
+    fmt::print(stderr, "Warning: export the files of host {} before its next start: {}\n",
+               node.host_name, written.error().message);
+  }
+  return cluster::deactivate_node(plan, name, activation_count);
+}
+
+Result<> drain_unplanned_node(const Plan& plan, const std::string& name,
+                              const cluster::OperationOptions& options) {
+  const Result<Plan> cell_plan = cluster::find_running_node(plan, name);
+  if (!cell_plan) return cell_plan.error();
+  const Node& node = **cell_plan->find_node(name);
+  // The partition map's stores must stay those of the plan.
+  if (node.role == cluster::Role::kStore) return plan.find_node(name).error();
+  return cluster::drain_node(*cell_plan, node, options);
+}
+
+}  // namespace
+
+void notify_supervisor(const fs::path& directory) {
+  const net::FileDescriptor file(::open((directory / kLockFileName).c_str(), O_RDWR | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK};
+  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0) {
+    ::kill(lock.l_pid, SIGUSR1);
+  }
+}
+
+Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments) {
+  std::vector<std::string> entries = arguments.hosts;
+  if (!arguments.hosts_path.empty()) {
+    const Result<std::string> text = net::read_text_file(arguments.hosts_path);
+    if (!text) return text.error();
+    std::istringstream lines(*text);
+    for (std::string line; std::getline(lines, line);) {
+      line = line.substr(0, line.find('#'));
+      absl::StripAsciiWhitespace(&line);
+      if (!line.empty()) entries.push_back(line);
+    }
+    if (entries.empty()) {
+      return make_error("{} is empty, expected one host per line", arguments.hosts_path);
+    }
+  }
+  std::vector<cluster::Host> hosts;
+  for (const std::string& entry : entries) {
+    const Result<cluster::Host> host = cluster::resolve_host(entry);
+    if (!host) return host.error();
+    hosts.push_back(*host);
+  }
+  return hosts;
+}
+
+Result<std::vector<std::string>> parse_core_addresses(const std::string& text) {
+  std::vector<std::string> addresses = absl::StrSplit(text, ',');
+  for (std::string& address : addresses) {
+    absl::StripAsciiWhitespace(&address);
+    const auto resolved = net::resolve_addresses(address);
+    if (!resolved) return make_error("--core: {}", resolved.error().message);
+  }
+  return addresses;
+}
+
+void print_nodes(const Plan& plan, const std::vector<const Node*>& nodes) {
+  Table table = {{"NAME", "HOST", "ZONE", "ADDRESS", "ADMIN"}};
+  if (plan.has_cells()) table.back().emplace_back("CELL");
+  for (const Node* node : nodes) {
+    table.push_back({node->name + (node->is_spare ? " (spare)" : ""), node->host_name,
+                     node->get_zone_name(), node->format_address(node->address),
+                     node->format_address(node->admin_address)});
+    if (plan.has_cells()) table.back().push_back(plan.get_cell(node->cell_id).name);
+  }
+  print_table(table);
+}
+
 cluster::OperationOptions make_operation_options(const MembershipArguments& arguments) {
   return {.timeout = arguments.timeout,
           .report_progress = [](const std::string& line) { fmt::print("{}\n", line); },
@@ -313,7 +349,16 @@ cluster::OperationOptions make_operation_options(const MembershipArguments& argu
           .is_stopped = arguments.is_stopped};
 }
 
-}  // namespace
+void report_differing_key(const std::string& key) {
+  fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n", key);
+}
+
+Result<Plan> select_named_cell(const Plan& plan, const std::string& cell_name) {
+  if (cell_name.empty()) return plan;
+  const Result<CellId> cell_id = plan.find_cell(cell_name);
+  if (!cell_id) return cell_id.error();
+  return plan.select_cell(*cell_id);
+}
 
 Result<> plan_cluster(const std::string& directory, const PlanArguments& arguments) {
   const Result<cluster::PlanOptions> plan_options = resolve_plan_options(arguments);
@@ -369,13 +414,26 @@ Result<> execute_node(const Plan& plan, const std::string& name,
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
 }
 
-Result<> initialize_planned_cluster(Plan& plan, bool is_map_lost, bool assumes_current) {
-  if (Result<> result = cluster::initialize_cluster(plan, is_map_lost, assumes_current); !result)
-    return result;
+Result<> initialize_planned_cluster(Plan& plan, const std::string& cell_name, bool is_map_lost,
+                                    bool assumes_current) {
+  if (cell_name.empty() && (is_map_lost || assumes_current) && plan.list_cell_ids().size() > 1)
+    return Error{
+        "--cell is missing, expected the cell to which --lost or --assume-current applies"};
+  const Result<Plan> selected = select_named_cell(plan, cell_name);
+  if (!selected) return selected.error();
+  // A cell that has lost its records gets those of the others.
+  if (plan.list_cell_ids().size() > 1 && !cell_name.empty()) cluster::fetch_records(plan);
+  Result<> result = cluster::join_cell_errors(
+      plan, cluster::run_in_cells(*selected, [&](const Plan& cell_plan) {
+        return cluster::initialize_cluster(cell_plan, is_map_lost, assumes_current);
+      }));
+  if (!result) return result;
   const Result<std::set<std::string>> names = cluster::read_excluded_names(plan);
   if (!names) return names.error();
   for (const std::string& name : *names) {
-    if (const auto node = plan.find_node(name); node && (*node)->is_excluded) continue;
+    if (const auto node = plan.find_node(name);
+        net::is_name_pattern(name) || (node && (*node)->is_excluded))
+      continue;
     if (const Result<> adopted = cluster::adopt_exclusion(plan, name); !adopted)
       fmt::print(stderr, "Warning: cannot mark {} as excluded: {}\n", name,
                  adopted.error().message);
@@ -409,11 +467,7 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
     host->cell_id = *cell_id;
   }
   const Result<cluster::ActivatedNode> activated = cluster::activate_node(
-      plan, arguments.target, *cell_id, host,
-      [](const std::string& key) {
-        fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n",
-                   key);
-      },
+      plan, arguments.target, *cell_id, host, report_differing_key,
       [&](const Node& node) { return cluster::check_node_name_unused(plan, node); });
   if (!activated) return activated.error();
   const Node& node = activated->node;
@@ -433,25 +487,21 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
 }
 
 Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
-  const Result<const Node*> node = plan.find_node(arguments.target);
-  if (!node) return node.error();
-  if ((*node)->role == cluster::Role::kControl) {
-    if (Result<> lost = arguments.is_lost ? cluster::check_node_lost(**node) : Result<>(); !lost)
-      return lost;
-    return cluster::remove_etcd_member(plan, arguments.target, make_operation_options(arguments));
+  cluster::OperationOptions options = make_operation_options(arguments);
+  std::vector<std::string> steps;
+  if (arguments.use_json)
+    options.report_progress = [&](const std::string& line) { steps.push_back(line); };
+  Result<> result = plan.find_node(arguments.target)
+                        ? drain_planned_node(plan, arguments.target, options)
+                        : drain_unplanned_node(plan, arguments.target, options);
+  if (result && plan.has_cells()) notify_supervisor(plan.directory);
+  if (arguments.use_json) {
+    nlohmann::json document = {
+        {"name", arguments.target}, {"drained", static_cast<bool>(result)}, {"steps", steps}};
+    if (!result) document["error"] = result.error().message;
+    print_json(document);
   }
-  const Result<> drained = cluster::drain_node(plan, **node, make_operation_options(arguments));
-  if (!drained) return drained;
-  const std::size_t activation_count = (*node)->make_next_activation_count();
-  Result<cluster::AdminConnection> admin =
-      cluster::open_admin_connection(plan.select_cell((*node)->cell_id));
-  const Result<> written =
-      admin ? admin->control.write_deactivation(arguments.target, activation_count) : admin.error();
-  if (!written) {
-    fmt::print(stderr, "Warning: export the files of host {} before its next start: {}\n",
-               (*node)->host_name, written.error().message);
-  }
-  return cluster::deactivate_node(plan, arguments.target, activation_count);
+  return result;
 }
 
 }  // namespace sigedge::cli

@@ -24,8 +24,19 @@ struct MembershipArguments {
   bool wait_until_ready = true;
   bool is_lost = false;
   bool is_stopped = false;
+  bool use_json = false;
   Duration timeout = cluster::OperationOptions().timeout;
 };
+
+// Makes the `cluster up` of `directory`, if there is one, apply the changes of its plan.
+void notify_supervisor(const std::filesystem::path& directory);
+Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments);
+Result<std::vector<std::string>> parse_core_addresses(const std::string& text);
+void print_nodes(const cluster::Plan& plan, const std::vector<const cluster::Node*>& nodes);
+cluster::OperationOptions make_operation_options(const MembershipArguments& arguments);
+void report_differing_key(const std::string& key);
+// An empty `cell_name` selects all cells.
+Result<cluster::Plan> select_named_cell(const cluster::Plan& plan, const std::string& cell_name);
 
 Result<> plan_cluster(const std::string& directory, const PlanArguments& arguments);
 // Plans a cluster on this machine's loopback interface, and runs it.
@@ -38,7 +49,8 @@ Result<> execute_node(const cluster::Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options);
 
 // Also marks the nodes as excluded that a plan from a backup does not yet exclude.
-Result<> initialize_planned_cluster(cluster::Plan& plan, bool is_map_lost, bool assumes_current);
+Result<> initialize_planned_cluster(cluster::Plan& plan, const std::string& cell_name,
+                                    bool is_map_lost, bool assumes_current);
 Result<> upgrade_cluster(cluster::Plan& plan);
 
 Result<> add_member(cluster::Plan& plan, const MembershipArguments& arguments);

@@ -6,6 +6,6 @@
 namespace sigedge::cli {
 
 // Prints what proxies and gateways know about `identity`. Fails if one does not answer.
-Result<> diagnose_phone(const cluster::Plan& plan, const std::string& identity);
+Result<> diagnose_phone(const cluster::Plan& plan, const std::string& identity, bool use_json);
 
 }  // namespace sigedge::cli

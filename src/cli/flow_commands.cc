@@ -2,6 +2,7 @@
 
 #include "cli/identity_aliases.h"
 #include "cli/table.h"
+#include "cluster/cell_tasks.h"
 #include "cluster/operations.h"
 #include "service/key_ring_file.h"
 #include "store/record_listing.h"
@@ -9,25 +10,12 @@
 namespace sigedge::cli {
 namespace {
 
-struct IdentityState {
-  cluster::AdminConnection admin;
-  std::set<std::string> aliases;
-};
-
-Result<IdentityState> read_identity_state(const cluster::Plan& plan, const std::string& identity) {
-  const Result<std::set<std::string>> aliases = list_identity_aliases(plan, identity);
-  if (!aliases) return aliases.error();
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
-  if (!admin) return admin.error();
-  return IdentityState{*std::move(admin), *aliases};
-}
-
 // Stores cannot read identities and so have no index of them: this decrypts every record.
 Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan,
                                                        cluster::AdminConnection& admin,
                                                        const std::set<std::string>& aliases,
                                                        ClusterTime min_creation_time = {}) {
-  const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
+  const auto key_ring = service::load_key_ring(plan.get_cell_key_ring_path(plan.get_cell_id()));
   if (!key_ring) return key_ring.error();
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
   if (!map) return map.error();
@@ -51,27 +39,49 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   return records;
 }
 
-}  // namespace
+struct CellRecords {
+  std::string revocation_state;
+  Table rows;
+};
 
-Result<> list_flow_records(const cluster::Plan& plan, const std::string& identity) {
-  Result<IdentityState> state = read_identity_state(plan, identity);
-  if (!state) return state.error();
-  const auto records = find_flow_records(plan, state->admin, state->aliases);
+Result<CellRecords> list_cell_records(const cluster::Plan& plan,
+                                      const std::set<std::string>& aliases) {
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  if (!admin) return admin.error();
+  const auto records = find_flow_records(plan, *admin, aliases);
   if (!records) return records.error();
-
-  fmt::print("{} {}. Unexpired flow records: {}\n", identity,
-             describe_revocation(state->admin, state->aliases), records->size());
-  const Revocations& revocations = state->admin.control.get_records().get_revocations();
-  Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
+  CellRecords output{describe_revocation(*admin, aliases)};
+  const Revocations& revocations = admin->control.get_records().get_revocations();
   for (const auto& [flow_id, record] : *records) {
-    table.push_back(
+    output.rows.push_back(
         {to_string(flow_id), to_string(make_endpoint_id(record.identity, record.instance)),
          format_time(record.created_at), format_time(record.expires_at),
          revocations.is_revoked(record.identity, record.created_at, record.certificate_tag)
              ? "revoked"
              : "valid"});
+    if (plan.has_cells()) output.rows.back().push_back(plan.get_cell(plan.get_cell_id()).name);
   }
-  if (!records->empty()) print_table(table);
+  return output;
+}
+
+}  // namespace
+
+Result<> list_flow_records(const cluster::Plan& plan, const std::string& identity) {
+  const Result<std::set<std::string>> aliases = list_identity_aliases(plan, identity);
+  if (!aliases) return aliases.error();
+  const auto cells = cluster::run_in_cells(
+      plan, [&](const cluster::Plan& cell_plan) { return list_cell_records(cell_plan, *aliases); });
+  if (Result<> listed = cluster::join_cell_errors(plan, cells); !listed) return listed;
+  Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
+  if (plan.has_cells()) table.back().emplace_back("HOME");
+  std::map<CellId, std::string> states;
+  for (const auto& [cell_id, records] : cells) {
+    states[cell_id] = records->revocation_state;
+    table.insert(table.end(), records->rows.begin(), records->rows.end());
+  }
+  fmt::print("{} {}. Unexpired flow records: {}\n", identity, join_revocation_states(plan, states),
+             table.size() - 1);
+  if (table.size() > 1) print_table(table);
   return {};
 }
 

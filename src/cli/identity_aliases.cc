@@ -233,4 +233,23 @@ std::string describe_revocation(cluster::AdminConnection& admin,
   return fmt::format("has revoked certificates: {}", fmt::join(serials, ", "));
 }
 
+std::string describe_revocation(const cluster::Plan& plan, const std::set<std::string>& aliases) {
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  return admin ? describe_revocation(*admin, aliases) : "may be revoked: " + admin.error().message;
+}
+
+std::string join_revocation_states(const cluster::Plan& plan,
+                                   const std::map<CellId, std::string>& states) {
+  std::map<std::string, std::vector<CellId>> cells_by_state;
+  for (const auto& [cell_id, state] : states) cells_by_state[state].push_back(cell_id);
+  if (cells_by_state.size() == 1) return cells_by_state.begin()->first;
+  std::vector<std::string> clauses;
+  for (const auto& [state, cell_ids] : cells_by_state) {
+    std::vector<std::string_view> names;
+    for (const CellId id : cell_ids) names.emplace_back(plan.get_cell(id).name);
+    clauses.push_back(fmt::format("{} ({})", state, fmt::join(names, ", ")));
+  }
+  return fmt::to_string(fmt::join(clauses, ", and "));
+}
+
 }  // namespace sigedge::cli

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -21,5 +22,10 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
 // Reads the revocations, and returns a sentence's predicate, such as "is not revoked".
 std::string describe_revocation(cluster::AdminConnection& admin,
                                 const std::set<std::string>& aliases);
+// `plan` has one cell.
+std::string describe_revocation(const cluster::Plan& plan, const std::set<std::string>& aliases);
+// Returns one predicate for all cells, which names them if they differ.
+std::string join_revocation_states(const cluster::Plan& plan,
+                                   const std::map<CellId, std::string>& states);
 
 }  // namespace sigedge::cli

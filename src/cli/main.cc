@@ -5,10 +5,12 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/cell_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/credential_commands.h"
 #include "cli/diagnosis_command.h"
 #include "cli/flow_commands.h"
+#include "cli/key_commands.h"
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
 #include "cli/status_command.h"
@@ -23,7 +25,6 @@ constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
 constexpr int kMaxNodeCount = 10'000;
 constexpr int kMaxWorkerCount = 64;
-constexpr std::uint16_t kDefaultBasePort = 7400;
 
 // Lists an option's value, but not its constraints.
 class HelpFormatter : public CLI::Formatter {
@@ -59,7 +60,9 @@ class CommandLine {
 
   void add_node_commands();
   void add_cluster_commands();
-  CLI::Option* add_plan_options(CLI::App& command);
+  CLI::Option* add_plan_options(CLI::App& command, int min_proxy_count);
+  CLI::App& add_host_options(CLI::App& command);
+  void add_cell_commands();
   void add_operation_commands();
   void add_revocation_commands();
   void add_certificate_commands();
@@ -78,9 +81,9 @@ class CommandLine {
   std::string output_directory_;
   std::string node_name_;
   RevocationArguments revocation_;
-  std::string key_ring_path_;
-  KeyId key_id_ = 0;
-  std::uint16_t base_port_ = kDefaultBasePort;
+  KeyArguments key_;
+  CellArguments cell_;
+  std::uint16_t base_port_ = cluster::kDefaultBasePort;
   Duration probe_timeout_ = 10s;
   bool use_json_ = false;
   bool is_map_lost_ = false;
@@ -133,6 +136,7 @@ CommandLine::CommandLine() {
   supervisor_.sigedge_path = std::filesystem::read_symlink("/proc/self/exe");
   add_node_commands();
   add_cluster_commands();
+  add_cell_commands();
   add_operation_commands();
   add_revocation_commands();
   add_certificate_commands();
@@ -213,7 +217,7 @@ void CommandLine::add_node_commands() {
 }
 
 // Returns the option --core, which each of the others needs.
-CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
+CLI::Option* CommandLine::add_plan_options(CLI::App& command, int min_proxy_count) {
   cluster::PlanOptions& options = plan_.options;
   CLI::Option* core = add_text_option(command, "--core", "HOST:PORT,...", plan_.core_address,
                                       "The nodes of the SIP core");
@@ -238,7 +242,8 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
       ->allow_extra_args(false)
       ->option_text("CELL=HOST:PORT,...")
       ->needs(regions);
-  add_count_option(command, "--proxies", options.proxies.count, 1, kMaxNodeCount, "Proxies");
+  add_count_option(command, "--proxies", options.proxies.count, min_proxy_count, kMaxNodeCount,
+                   "Proxies");
   add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
                    "Stores");
   add_count_option(command, "--gateways", options.gateways.count, 1, kMaxNodeCount, "Gateways");
@@ -279,6 +284,16 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   return core;
 }
 
+CLI::App& CommandLine::add_host_options(CLI::App& command) {
+  CLI::App& hosts = *command.add_option_group(
+      "Hosts", "A host is NAME[=ADDRESS][@PUBLIC_IP][/ROLE+ROLE...+cell:ID]");
+  hosts.add_option("--hosts", plan_.hosts, "Hosts; a cell's host i is in zone i % zones")
+      ->delimiter(',')
+      ->option_text("HOST,...");
+  add_text_option(hosts, "--hosts-file", "FILE", plan_.hosts_path, "One host per line");
+  return hosts;
+}
+
 void CommandLine::add_cluster_commands() {
   CLI::App& group = add_group("cluster", "Plan and start a cluster");
 
@@ -295,7 +310,7 @@ void CommandLine::add_cluster_commands() {
                                                         plan.error().message);
                              });
   add_text_option(up, "--dir", "DIR", directory_, "The cluster's directory")->required();
-  CLI::Option* core = add_plan_options(up);
+  CLI::Option* core = add_plan_options(up, /*min_proxy_count=*/1);
   up.add_flag("--ipv6", plan_.options.use_ipv6, "Listen on ::1")->needs(core);
   up.add_flag("--distinct-ips", plan_.options.use_distinct_ips,
               "Give each node its own loopback address")
@@ -330,19 +345,14 @@ void CommandLine::add_cluster_commands() {
         return plan_cluster(directory_, plan_);
       });
   add_text_option(plan, "--dir", "DIR", directory_, "The directory to write")->required();
-  add_plan_options(plan)->required();
+  // All of its proxies can join outside the plan.
+  add_plan_options(plan, /*min_proxy_count=*/0)->required();
   plan.get_option("--etcd-members")->description("etcd members (default 3)");
   plan.get_option("--gateways")->description("Gateways (default 3)");
   plan.add_option("--base-port", base_port_,
                   "First port of each host (default 7400); 0 selects free local ports")
       ->option_text("PORT");
-  CLI::App& hosts =
-      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][@PUBLIC_IP][/ROLE+ROLE...+cell:ID]")
-           ->require_option(1);
-  hosts.add_option("--hosts", plan_.hosts, "Hosts; host i is in zone i % zones")
-      ->delimiter(',')
-      ->option_text("HOST,...");
-  add_text_option(hosts, "--hosts-file", "FILE", plan_.hosts_path, "One host per line");
+  add_host_options(plan).require_option(1);
 
   CLI::App& export_command = add_plan_command(
       group, {"export", "Copy the files that one host needs", "--host edge0 --out edge0"},
@@ -361,11 +371,12 @@ void CommandLine::add_cluster_commands() {
   add_text_option(exec, "node", "ROLE:INDEX", node_name_, "The node")->required();
   add_text_option(exec, "--etcd-credential", "FILE", supervisor_.etcd_credential_path,
                   "An etcd member's certificate and key, instead of the plan's files");
-  CLI::App& init =
-      add_plan_command(group, {"init", "Publish or recover the partition map and the revocations"},
-                       [this](cluster::Plan& source) {
-                         return initialize_planned_cluster(source, is_map_lost_, assumes_current_);
-                       });
+  CLI::App& init = add_plan_command(
+      group, {"init", "Publish or recover the partition map and the revocations"},
+      [this](cluster::Plan& source) {
+        return initialize_planned_cluster(source, cell_.name, is_map_lost_, assumes_current_);
+      });
+  add_text_option(init, "--cell", "NAME", cell_.name, "Only this cell");
   init.add_flag("--lost", is_map_lost_, "Every store of the cluster has lost its disk");
   init.add_flag("--assume-current", assumes_current_,
                 "This plan and the running nodes have every revocation");
@@ -373,10 +384,68 @@ void CommandLine::add_cluster_commands() {
                    upgrade_cluster);
 }
 
+void CommandLine::add_cell_commands() {
+  CLI::App& group = add_group("cell", "Add, change and remove the cells of a deployment");
+  const auto add_cell_command = [&](const Help& help, const PlanAction& action) -> CLI::App& {
+    CLI::App& command = add_plan_command(group, help, action);
+    add_text_option(command, "cell", "NAME", cell_.name, "The cell")->required();
+    return command;
+  };
+  CLI::App& init =
+      add_cell_command({"init", "Make a cluster the first cell", "west-a --region west"},
+                       [this](cluster::Plan& plan) { return initialize_cells(plan, cell_); });
+  CLI::App& add = add_cell_command(
+      {"add", "Add a cell", "east-a --region east --partner west-a"},
+      [this](cluster::Plan& plan) { return add_cell(plan, cell_, plan_, membership_); });
+  CLI::App& set =
+      add_cell_command({"set", "Change a cell's weight or partner", "west-a --partner east-a"},
+                       [this](cluster::Plan& plan) { return change_cell(plan, cell_); });
+  CLI::App& drain = add_cell_command(
+      {"drain", "Set a cell's weight to 0, and wait for its phones to leave", "west-a"},
+      [this](cluster::Plan& plan) { return drain_cell(plan, cell_, membership_); });
+  add_cell_command({"remove", "Remove a drained cell", "west-a"}, [this](cluster::Plan& plan) {
+    return remove_cell(plan, cell_, membership_);
+  }).add_flag("--lost", membership_.is_lost, "The cell is destroyed");
+
+  add_text_option(init, "--region", "NAME", cell_.region, "Its region")->required();
+  add_text_option(add, "--region", "NAME", cell_.region, "The region of a new cell");
+  for (CLI::App* command : {&add, &set}) {
+    command
+        ->add_option("--weight", cell_.weight,
+                     "Its share of its region's phones (a new cell's is 100)")
+        ->check(CLI::Range(0, 10000))
+        ->option_text("NUMBER");
+    add_text_option(*command, "--partner", "NAME|none", cell_.partner_name,
+                    "The cell that takes over its phones");
+  }
+  for (const auto& [name, role] :
+       {std::pair("--proxies", cluster::Role::kProxy), std::pair("--stores", cluster::Role::kStore),
+        std::pair("--gateways", cluster::Role::kGateway),
+        std::pair("--listeners", cluster::Role::kListener)}) {
+    add.add_option_function<std::size_t>(
+           name, [this, role = role](std::size_t count) { cell_.node_counts[role] = count; },
+           "The default is that of the first plan")
+        ->check(CLI::Range(role == cluster::Role::kListener ? 0 : 1, kMaxNodeCount))
+        ->option_text("COUNT");
+  }
+  add_text_option(add, "--core", "HOST:PORT,...", plan_.core_address,
+                  "Its core nodes (default: its partner's, or cell 0's)");
+  add_host_options(add).require_option(0, 1);
+  for (CLI::App* command : {&add, &drain}) {
+    command->add_flag_callback(
+        "--no-wait", [this] { membership_.wait_until_ready = false; },
+        "Only write the files; repeat the command once they are distributed");
+    add_seconds_option(*command, "--timeout-s", membership_.timeout,
+                       "Timeout without progress (default 300)");
+  }
+}
+
 void CommandLine::add_operation_commands() {
-  add_plan_command(root_, {"status", "Show cluster health; exit with status 1 if degraded"},
-                   [this](cluster::Plan& plan) { return print_status(plan, use_json_); })
-      .add_flag("--json", use_json_, "Print JSON");
+  CLI::App& status = add_plan_command(
+      root_, {"status", "Show cluster health; exit with status 1 if degraded"},
+      [this](cluster::Plan& plan) { return print_status(plan, cell_.name, use_json_); });
+  status.add_flag("--json", use_json_, "Print JSON");
+  add_text_option(status, "--cell", "NAME", cell_.name, "Only this cell");
 
   CLI::App& probe = add_command(
       root_,
@@ -408,6 +477,7 @@ void CommandLine::add_operation_commands() {
       add_plan_command(root_, {"drain", "Move a node's flows or records to other nodes", "proxy:1"},
                        [this](cluster::Plan& plan) { return drain_member(plan, membership_); });
   add_text_option(drain, "node", "ROLE:INDEX", membership_.target, "The node")->required();
+  drain.add_flag("--json", membership_.use_json, "Print JSON");
   drain.add_flag("--lost", membership_.is_lost, "The node and its disk are destroyed");
   drain.add_flag("--stopped", membership_.is_stopped, "Its process is known to be stopped");
   for (CLI::App* command : {&add, &drain}) {
@@ -434,7 +504,8 @@ void CommandLine::add_revocation_commands() {
   };
   add_flow_command(
       "show", "Show an identity's devices, and their latest refusals and failures",
-      [this](cluster::Plan& plan) { return diagnose_phone(plan, revocation_.target); });
+      [this](cluster::Plan& plan) { return diagnose_phone(plan, revocation_.target, use_json_); })
+      .add_flag("--json", use_json_, "Print JSON");
   add_flow_command(
       "records", "List an identity's stored flow records; slow on a large cluster",
       [this](cluster::Plan& plan) { return list_flow_records(plan, revocation_.target); });
@@ -486,11 +557,17 @@ void CommandLine::add_certificate_commands() {
                                  "sip:alice@example.com --authority phone-ca --out alice"},
                                 [this] { return issue_phone_certificate(certificate_); });
   add_text_option(authority, "name", "TEXT", certificate_.subject, "Its common name")->required();
-  add_text_option(node, "node", "ROLE:INDEX", certificate_.subject, "Its role and name")
+  add_text_option(node, "node", "ROLE:INDEX", certificate_.subject,
+                  "Its role and name, or ROLE:PREFIX* for a certificate that nodes share")
       ->required();
   add_text_option(phone, "identity", "TEXT", certificate_.subject,
                   "A sip:, sips: or tel: URI, or a name")
       ->required();
+  node.add_option_function<int>(
+          "--cell", [this](int id) { certificate_.cell_id = static_cast<CellId>(id); },
+          "The ID of its cell, in a plan with cells")
+      ->check(CLI::Range(0, static_cast<int>(kMaxCellCount) - 1))
+      ->option_text("ID");
   node.add_option("--host", certificate_.hosts, "A DNS name or IP address; repeatable")
       ->allow_extra_args(false);
 
@@ -522,35 +599,39 @@ void CommandLine::add_certificate_commands() {
 
 void CommandLine::add_key_commands() {
   CLI::App& group = add_group("key", "Create and rotate the cluster keys");
-  const auto add_key_command = [&](Help help, const Action& action) -> CLI::App& {
-    help.example_arguments += "--file edge/credentials/cluster-keys.toml";
-    CLI::App& command = add_command(group, help, action);
-    add_text_option(command, "--file", "FILE", key_ring_path_, "The key ring")->required();
-    return command;
-  };
-  add_key_command({"create", "Write a new key ring with one key"},
-                  [this] { return cluster::create_key_ring(key_ring_path_); });
-  add_key_command({"list", "List the key IDs"}, [this] { return list_keys(key_ring_path_); });
-  add_key_command({"add", "Rotation step 1: add a key that nodes accept"},
-                  [this] { return add_key(key_ring_path_); });
-  add_key_command({"activate", "Step 2: protect new flows and tokens with a key", "2 "},
-                  [this] { return activate_key(key_ring_path_, key_id_); })
-      .add_option("id", key_id_, "The key ID")
+  add_text_option(
+      add_command(group,
+                  {"create", "Write a new key ring with one key", "--file cluster-keys.toml"},
+                  [this] { return cluster::create_key_ring(key_.path); }),
+      "--file", "FILE", key_.path, "The key ring")
       ->required();
+  const auto add_key_command = [&](Help help, const Action& action) {
+    const bool has_id = !help.example_arguments.empty();
+    help.example_arguments += "--dir edge";
+    CLI::App& command = add_command(group, help, action);
+    if (has_id) command.add_option("id", key_.key_number, "The key ID")->required();
+    CLI::App& rings = *command.add_option_group("Key rings")->require_option(1);
+    add_text_option(rings, "--file", "FILE", key_.path, "One key ring");
+    CLI::Option* directory =
+        add_text_option(rings, "--dir", "DIR", key_.directory, "The rings of a plan's cells");
+    command.add_option("--cell", key_.cell_names, "Only these cells")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->option_text("NAME,...")
+        ->needs(directory);
+  };
+  add_key_command({"list", "List the key IDs"}, [this] { return list_keys(key_); });
+  add_key_command({"add", "Rotation step 1: add a key that nodes accept"},
+                  [this] { return add_key(key_); });
+  add_key_command({"activate", "Step 2: protect new flows and tokens with a key", "2 "},
+                  [this] { return activate_key(key_); });
   add_key_command(
       {"deprecate", "Optional: have phones renew a key's flows and registrations", "1 "},
-      [this] { return set_key_phase(key_ring_path_, key_id_, service::KeyPhase::kDeprecated); })
-      .add_option("id", key_id_, "The key ID")
-      ->required();
-  add_key_command(
-      {"retire", "Optional: end a key's flows, and keep its registrations", "1 "},
-      [this] { return set_key_phase(key_ring_path_, key_id_, service::KeyPhase::kRetired); })
-      .add_option("id", key_id_, "The key ID")
-      ->required();
+      [this] { return set_key_phase(key_, service::KeyPhase::kDeprecated); });
+  add_key_command({"retire", "Optional: end a key's flows, and keep its registrations", "1 "},
+                  [this] { return set_key_phase(key_, service::KeyPhase::kRetired); });
   add_key_command({"remove", "Step 3: end a key's remaining flows, registrations and calls", "1 "},
-                  [this] { return remove_key(key_ring_path_, key_id_); })
-      .add_option("id", key_id_, "The key ID")
-      ->required();
+                  [this] { return remove_key(key_); });
 }
 
 }  // namespace

@@ -4,38 +4,47 @@
 
 #include <set>
 
+#include "cli/cluster_commands.h"
 #include "cli/flow_commands.h"
 #include "cli/revocation_list.h"
+#include "cli/table.h"
+#include "cluster/cell_tasks.h"
 #include "cluster/exclusion.h"
+#include "cluster/record_distribution.h"
 #include "net/clock.h"
 #include "store/rebalance.h"
 
 namespace sigedge::cli {
 namespace {
 
-Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
-                                              cluster::AdminConnection& admin,
-                                              const cluster::ConfirmationOptions& options) {
-  Result<cluster::Confirmation> confirmation = cluster::wait_for_confirmation(plan, admin, options);
-  if (!confirmation) return confirmation;
-  if (!confirmation->etcd_result) {
-    fmt::print(stderr, "Warning: the nodes were updated without etcd: {}\n",
-               confirmation->etcd_result.error().message);
+void print_confirmation(const cluster::Plan& plan, const cluster::Confirmation& confirmation) {
+  if (!confirmation.etcd_result) {
+    fmt::print(stderr, "Warning: {}\n",
+               plan.label_text(plan.get_cell_id(), "the nodes were updated without etcd: " +
+                                                       confirmation.etcd_result.error().message));
   }
-  if (!confirmation->stopped_names.empty()) {
+  if (!confirmation.stopped_names.empty()) {
     fmt::print("Not running, and applying this when they start: {}\n",
-               fmt::join(confirmation->stopped_names, ", "));
+               fmt::join(confirmation.stopped_names, ", "));
   }
-  return confirmation;
 }
 
-Result<cluster::AdminConnection> read_admin_records(const cluster::Plan& plan,
-                                                    bool needs_store = true) {
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
-  if (!admin) return admin;
-  if (const Result<> result = admin->control.read_records(needs_store); !result)
-    return result.error();
-  return admin;
+// A partner serves a cell's phones when that cell is silent, so it is part of the cell's
+// confirmation.
+Result<> report_confirmations(const cluster::Plan& plan,
+                              const cluster::CellConfirmations& confirmations) {
+  if (!plan.has_cells()) return cluster::join_cell_errors(plan, confirmations);
+  Table table = {{"CELL", "STATE"}};
+  for (const auto& [cell_id, confirmation] : confirmations) {
+    const cluster::CellOptions& cell = plan.get_cell(cell_id);
+    std::string state = confirmation ? "confirmed" : "not confirmed";
+    if (confirmation && cell.partner && !confirmations.at(*cell.partner))
+      state = fmt::format("applied, but not confirmed by its partner {}",
+                          plan.get_cell(*cell.partner).name);
+    table.push_back({cell.name, state});
+  }
+  print_table(table);
+  return cluster::join_cell_errors(plan, confirmations);
 }
 
 // Returns a time by which both this machine and the cluster say that certificates have expired.
@@ -53,46 +62,115 @@ ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
 }
 
 // Applies `changes`, and waits until the nodes confirm them.
-Result<> apply_changes(const cluster::Plan& plan, cluster::AdminConnection& admin,
-                       std::vector<control::RevocationChange> changes,
+Result<> apply_changes(const cluster::Plan& plan,
+                       const std::vector<control::RevocationChange>& changes,
                        const cluster::ConfirmationOptions& options) {
   const bool is_revocation = changes.front().revoked_until == ClusterTime::max();
-  Result<> written =
-      admin.control.write_revocations(std::move(changes), find_expiry_horizon(admin));
-  if (!written) return written;
-  const auto confirmation = confirm_records(plan, admin, options);
-  if (!confirmation) return confirmation.error();
-  if (confirmation->etcd_result) std::ignore = admin.control.delete_legacy_records();
-  // A starting store can read three of etcd and the zones. If two of those lack a revocation, the
-  // third is its only copy. The loss of a restoration admits nobody.
-  if (!is_revocation || confirmation->etcd_result || !confirmation->has_stopped_store) return {};
-  return Error{
-      "every running node enforces the revocation, but it is not confirmed by etcd or the stopped "
-      "stores, so one restored disk could undo it; start either of them, and repeat this command"};
+  const auto write_change = [&](cluster::AdminConnection& admin) {
+    return admin.control.write_revocations(changes, find_expiry_horizon(admin));
+  };
+  const auto finish_cell = [&](const cluster::Plan& cell_plan, cluster::AdminConnection& admin,
+                               const cluster::Confirmation& confirmation) -> Result<> {
+    print_confirmation(cell_plan, confirmation);
+    if (confirmation.etcd_result) std::ignore = admin.control.delete_legacy_records();
+    // A starting store can read three of etcd and the zones. If two of those lack a revocation, the
+    // third is its only copy. The loss of a restoration admits nobody.
+    if (!is_revocation || confirmation.etcd_result || !confirmation.has_stopped_store) return {};
+    return Error{
+        "every running node enforces the revocation, but it is not confirmed by etcd or the "
+        "stopped "
+        "stores, so one restored disk could undo it; start either of them, and repeat this "
+        "command"};
+  };
+  return report_confirmations(
+      plan, cluster::distribute_records(plan, {!is_revocation, write_change, changes, finish_cell},
+                                        options));
 }
 
-// A restoration invalidates every earlier flow, so it applies only to what is revoked.
-Result<> date_restoration(const cluster::Plan& plan, cluster::AdminConnection& admin,
-                          const RevocationArguments& arguments,
-                          std::vector<control::RevocationChange>& changes) {
-  const Result<ClusterTime> now = cluster::read_cluster_time(admin);
-  if (!now) return now.error();
+struct CellState {
+  cluster::AdminConnection admin;
+  ClusterTime time;
+};
+
+Result<CellState> read_cell_state(const cluster::Plan& plan) {
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  if (!admin) return admin.error();
+  if (const Result<> result = admin->control.read_records(); !result) return result.error();
+  const Result<ClusterTime> time = cluster::read_cluster_time(*admin);
+  if (!time) return time.error();
+  return CellState{*std::move(admin), *time};
+}
+
+// A restoration invalidates every earlier flow, so it applies only to what is revoked. Its date is
+// the latest of the cells' times. Returns how far the slowest cell's time is behind that.
+Result<Duration> date_restoration(const cluster::Plan& plan, const RevocationArguments& arguments,
+                                  std::vector<control::RevocationChange>& changes) {
+  auto cells = cluster::run_in_cells(plan, read_cell_state);
+  if (const Result<> read = cluster::join_cell_errors(plan, cells); !read) return read.error();
+  ClusterTime min_time = ClusterTime::max();
+  ClusterTime now;
+  for (const auto& [cell_id, cell] : cells) {
+    min_time = std::min(min_time, cell->time);
+    now = std::max(now, cell->time);
+  }
   std::erase_if(changes, [&](const control::RevocationChange& change) {
-    return !admin.control.get_records().get_revocations().is_revoked(change.identity, *now);
+    return std::ranges::none_of(cells, [&](const auto& cell) {
+      return cell.second->admin.control.get_records().get_revocations().is_revoked(change.identity,
+                                                                                   now);
+    });
   });
   if (changes.empty()) {
     // This completes an earlier restoration that was not confirmed.
-    const auto confirmation = confirm_records(plan, admin, arguments.confirmation);
+    const Result<> confirmed =
+        report_confirmations(plan, cluster::distribute_records(plan, {}, arguments.confirmation));
     return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
-                      confirmation ? "every running node admits it" : confirmation.error().message);
+                      confirmed ? "every running node admits it" : confirmed.error().message);
   }
   std::set<std::string> aliases;
   for (control::RevocationChange& change : changes) {
-    change.revoked_until = *now;
+    change.revoked_until = now;
     aliases.insert(change.identity);
   }
   // Nodes know an earlier flow only by its date.
-  return check_flows_precede(plan, admin, aliases, *now);
+  const Result<> checked = cluster::join_cell_errors(
+      plan, cluster::run_in_cells(plan, [&](const cluster::Plan& cell_plan) {
+        return check_flows_precede(cell_plan, cells.at(cell_plan.get_cell_id())->admin, aliases,
+                                   now);
+      }));
+  if (!checked) return checked.error();
+  return now - min_time;
+}
+
+// A pattern stands for the nodes that share a certificate, which have no entry in the plan.
+cluster::Node find_excluded_node(const cluster::Plan& plan, const std::string& name) {
+  if (const Result<const cluster::Node*> node = plan.find_node(name)) return **node;
+  return {.name = name,
+          .role = *cluster::parse_role(name.substr(0, name.find(':'))),
+          .cell_id = plan.list_cell_ids().front()};
+}
+
+Result<> update_map_after_exclusion(const cluster::Plan& plan, cluster::AdminConnection& admin,
+                                    const cluster::Node& store) {
+  Result<> result = store::supersede_store_maps(admin.control);
+  if (result) result = cluster::remove_excluded_stores(plan, admin.control);
+  if (result) return {};
+  return make_error("{} is excluded, but the partition map is not updated: {}", store.name,
+                    result.error().message);
+}
+
+// The list that etcd checks must also have the nodes that another copy of the plan has excluded.
+Result<> list_other_exclusions(cluster::Plan& plan, const std::string& excluded_name) {
+  const Result<std::set<std::string>> names = cluster::read_excluded_names(plan);
+  if (!names) return names.error();
+  for (const std::string& name : *names) {
+    if (const auto planned = plan.find_node(name); planned && (*planned)->is_excluded) continue;
+    if (const Result<> result = cluster::exclude_planned_node(plan, name); !result) {
+      return make_error(
+          "{} is excluded, but {} lacks {}, which another copy of the plan excluded: {}",
+          excluded_name, cluster::kNodeRevocationListFileName, name, result.error().message);
+    }
+  }
+  return {};
 }
 
 void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node,
@@ -132,9 +210,7 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
   Result<RevocationList> list = read_revocation_list(plan, arguments);
   if (!list) return list.error();
-  Result<cluster::AdminConnection> admin = read_admin_records(plan, /*needs_store=*/false);
-  if (!admin) return admin.error();
-  Result<> result = apply_changes(plan, *admin, std::move(list->changes), arguments.confirmation);
+  Result<> result = apply_changes(plan, list->changes, arguments.confirmation);
   if (result) fmt::print("{} is revoked.\n", list->subject);
   return result;
 }
@@ -142,49 +218,44 @@ Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& argu
 Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
   Result<RevocationList> list = read_revocation_list(plan, arguments);
   if (!list) return list.error();
-  Result<cluster::AdminConnection> admin = read_admin_records(plan);
-  if (!admin) return admin.error();
   for (control::RevocationChange& change : list->changes) change.revoked_until = ClusterTime();
-  Result<> result;
-  if (!arguments.serial) result = date_restoration(plan, *admin, arguments, list->changes);
-  if (result)
-    result = apply_changes(plan, *admin, std::move(list->changes), arguments.confirmation);
-  if (!result) return result;
+  const Result<Duration> delay =
+      arguments.serial ? Duration() : date_restoration(plan, arguments, list->changes);
+  if (!delay) return delay.error();
+  if (Result<> result = apply_changes(plan, list->changes, arguments.confirmation); !result)
+    return result;
   fmt::print("{} {}.\n", list->subject,
              arguments.serial ? "is not revoked"
                               : "can establish new flows. Its earlier flows stay revoked");
+  if (*delay >= 1s)
+    fmt::print("The cells' clocks differ, so one of them refuses it for another {} s.\n",
+               *delay / 1s + 1);
   return {};
 }
 
 Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& arguments) {
-  if (Result<> result = cluster::exclude_planned_node(plan, arguments.target); !result)
-    return result;
-  // update_plan() replaces the plan's nodes.
-  const cluster::Node node = **plan.find_node(arguments.target);
-  Result<cluster::AdminConnection> admin = read_admin_records(plan);
-  if (!admin) return admin.error();
-  if (Result<> written = admin->control.write_exclusion(node.name); !written) return written;
-  const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);
-  if (!confirmation) return confirmation.error();
-  // The list that etcd checks must also have the nodes that another copy of the plan has excluded.
-  for (const std::string& name : admin->control.get_records().get_excluded_names()) {
-    if (const auto planned = plan.find_node(name); planned && (*planned)->is_excluded) continue;
-    if (const Result<> result = cluster::exclude_planned_node(plan, name); !result) {
-      return make_error(
-          "{} is excluded, but {} lacks {}, which another copy of the plan excluded: {}", node.name,
-          cluster::kNodeRevocationListFileName, name, result.error().message);
-    }
-  }
-  const bool is_etcd_usable = static_cast<bool>(confirmation->etcd_result);
-  if (node.role == cluster::Role::kStore && is_etcd_usable) {
-    Result<> result = store::supersede_store_maps(admin->control);
-    if (result) result = cluster::remove_excluded_stores(plan, admin->control);
-    if (!result) {
-      return make_error("{} is excluded, but the partition map is not updated: {}", node.name,
-                        result.error().message);
-    }
-  }
-  print_steps_after_exclusion(plan, node, *confirmation);
+  Result<> result = cluster::exclude_planned_node(plan, arguments.target);
+  if (!result) return result;
+  if (plan.has_cells()) notify_supervisor(plan.directory);
+  const cluster::Node node = find_excluded_node(plan, arguments.target);
+  const auto write_change = [&](cluster::AdminConnection& admin) {
+    return admin.control.write_exclusion(node.name);
+  };
+  const auto finish_cell = [&](const cluster::Plan& cell_plan, cluster::AdminConnection& admin,
+                               const cluster::Confirmation& confirmation) {
+    print_confirmation(cell_plan, confirmation);
+    const bool changes_map = node.role == cluster::Role::kStore && cell_plan.find_node(node.name) &&
+                             confirmation.etcd_result;
+    return changes_map ? update_map_after_exclusion(cell_plan, admin, node) : Result<>();
+  };
+  const cluster::CellConfirmations confirmations = cluster::distribute_records(
+      plan, {.write_change = write_change, .finish_cell = finish_cell}, arguments.confirmation);
+  result = report_confirmations(plan, confirmations);
+  if (result) result = list_other_exclusions(plan, node.name);
+  if (!result) return result;
+  const auto own_cell = confirmations.find(node.cell_id);
+  print_steps_after_exclusion(
+      plan, node, *(own_cell != confirmations.end() ? own_cell : confirmations.begin())->second);
   return {};
 }
 

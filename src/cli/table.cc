@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 namespace sigedge::cli {
 
 void print_table(const Table& table) {
@@ -19,6 +21,10 @@ void print_table(const Table& table) {
     }
     fmt::print("{}\n", row.back());
   }
+}
+
+void print_json(const nlohmann::json& document) {
+  fmt::print("{}\n", document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 std::string format_time(ClusterTime time) {

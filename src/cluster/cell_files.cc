@@ -6,7 +6,7 @@
 
 #include "base/quote.h"
 #include "cluster/certificates.h"
-#include "cluster/config_files.h"
+#include "cluster/config_edits.h"
 #include "net/file.h"
 #include "service/cell_map_file.h"
 
@@ -16,8 +16,8 @@ namespace {
 Result<> check_name(const std::string& name) {
   constexpr std::size_t kMaxNameSize = 32;
   const auto is_allowed = [](char byte) { return absl::ascii_isalnum(byte) || byte == '-'; };
-  if (!name.empty() && name.size() <= kMaxNameSize && absl::ascii_isalpha(name.front()) &&
-      std::ranges::all_of(name, is_allowed))
+  if (!name.empty() && name != kNoPartnerName && name.size() <= kMaxNameSize &&
+      absl::ascii_isalpha(name.front()) && std::ranges::all_of(name, is_allowed))
     return {};
   return make_error(
       "name is {}, expected up to {} letters, digits and hyphens, starting with a letter",
@@ -28,13 +28,13 @@ Cell make_cell(const Plan& plan, const CellOptions& options) {
   Cell cell{.id = options.id,
             .name = options.name,
             .region = options.region,
-            .weight = options.weight,
-            .partner = options.partner};
+            .weight = options.is_joining ? std::uint16_t{0} : options.weight,
+            .partner = options.is_joining ? std::nullopt : options.partner};
   for (const Node& node : plan.nodes) {
     if (node.cell_id != cell.id || node.is_spare) continue;
     CellNode entry{.name = node.name, .zone = node.get_zone_name(), .addresses = {node.address}};
     if (node.role == Role::kProxy) {
-      if (auto addresses = list_public_addresses(plan, node); !addresses.empty())
+      if (auto addresses = read_advertised_addresses(plan, node); !addresses.empty())
         entry.addresses = std::move(addresses);
       cell.proxies.push_back(std::move(entry));
     } else if (node.role == Role::kGateway && node.cell_address) {
@@ -76,7 +76,12 @@ Result<CellMap> make_cell_map(const Plan& plan) {
     for (const std::string& name : {options.name, options.region}) {
       if (Result<> valid = check_name(name); !valid) return valid.error();
     }
-    if (!options.is_removed) cells.push_back(make_cell(plan, options));
+    if (options.is_removed) continue;
+    const Cell& cell = cells.emplace_back(make_cell(plan, options));
+    if (cell.proxies.empty() || cell.gateways.empty() || cell.stores.empty())
+      return make_error(
+          "{} would have no planned proxy, gateway or store, expected at least one of each",
+          cell.name);
   }
   const CellId first_id = cells.front().id;
   return CellMap::create(std::move(cells), first_id);

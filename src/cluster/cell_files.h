@@ -6,6 +6,8 @@
 namespace sigedge::cluster {
 
 inline constexpr std::string_view kCellMapFileName = "cells.toml";
+// No cell has this name.
+inline constexpr std::string_view kNoPartnerName = "none";
 
 // Returns `cells_per_region` cells in each of `region_names`. Cell i is in region
 // i % region_names.size(), and its partner is the corresponding cell of the next region.

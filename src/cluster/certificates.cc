@@ -76,6 +76,9 @@ bool add_alternative_names(X509* certificate, const CertificateProfile& profile)
     return name != nullptr && sk_GENERAL_NAME_push(names.get(), name) > 0;
   };
   if (!profile.uri.empty() && !add_name(GEN_URI, profile.uri)) return false;
+  if (profile.cell_id &&
+      !add_name(GEN_URI, net::make_cell_uri(static_cast<std::uint8_t>(*profile.cell_id))))
+    return false;
   for (const std::string& host : profile.hosts) {
     const Result<IpAddress> ip = parse_ip_address(host);
     if (!(ip ? add_name(GEN_IPADD, to_string(*ip)) : add_name(GEN_DNS, host))) return false;
@@ -201,13 +204,15 @@ std::vector<std::string> list_node_serials(std::string_view node_name) {
 }
 
 CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
-                                     std::vector<std::string> hosts, CellId cell_id) {
+                                     std::vector<std::string> hosts,
+                                     std::optional<CellId> cell_id) {
   // etcd can restrict its peers only by common name, which therefore names the role.
   return {.common_name = fmt::format("sigedge-{}", to_string(role)),
-          .uri = net::make_node_uri(role, node_name, static_cast<std::uint8_t>(cell_id)),
+          .uri = net::make_node_uri(role, node_name),
           .hosts = std::move(hosts),
           .is_server = role != net::NodeRole::kAdmin,
-          .serials = list_node_serials(node_name)};
+          .serials = list_node_serials(node_name),
+          .cell_id = cell_id};
 }
 
 CertificateProfile make_phone_profile(std::string_view identity) {
@@ -346,10 +351,10 @@ Result<std::string> Authority::sign_revocation_list(const std::vector<std::strin
 
 Result<std::string> constrain_authorities(std::string_view pem, CellId cell_id) {
   using enum net::NodeRole;
-  std::string constraints = "permitted;URI:" + net::make_node_uri_host(kAdmin, 0);
-  for (const net::NodeRole role : {kProxy, kStore, kGateway, kControl, kListener})
-    constraints +=
-        ",permitted;URI:" + net::make_node_uri_host(role, static_cast<std::uint8_t>(cell_id));
+  // Each URI of a certificate must have one of these hosts.
+  std::string constraints = fmt::format("permitted;URI:cell-{}", static_cast<int>(cell_id));
+  for (const net::NodeRole role : {kProxy, kStore, kGateway, kControl, kAdmin, kListener})
+    constraints += fmt::format(",permitted;URI:{}", to_string(role));
   const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
       X509V3_EXT_nconf_nid(nullptr, nullptr, NID_name_constraints, constraints.c_str()));
   const auto authorities = net::parse_certificates(pem, "the node authority");

@@ -30,6 +30,7 @@ struct CertificateProfile {
   std::chrono::seconds lifetime = kDefaultCertificateLifetime;
   // As in net::CertificateInfo. The certificate gets one of these, or else a random one.
   std::vector<std::string> serials;
+  std::optional<CellId> cell_id;  // For a second URI.
 };
 
 // Returns every serial number that a certificate of this node can get. etcd rejects a node only by
@@ -39,7 +40,8 @@ std::vector<std::string> list_node_serials(std::string_view node_name);
 // The profile has the URI sigedge://ROLE/NAME. A proxy needs the service name among its `hosts`,
 // and an etcd member its addresses.
 CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
-                                     std::vector<std::string> hosts, CellId cell_id = {});
+                                     std::vector<std::string> hosts,
+                                     std::optional<CellId> cell_id = {});
 // An `identity` that is a sip:, sips: or tel: URI becomes a URI name, any other the common name.
 CertificateProfile make_phone_profile(std::string_view identity);
 
@@ -75,8 +77,8 @@ class Authority {
   std::shared_ptr<const State> state_;
 };
 
-// Returns copies of the authorities in `pem` with a name constraint, which admits only the nodes of
-// `cell_id` and the administrator. They serve only as trust anchors, whose signatures are not
+// Returns copies of the authorities in `pem` with a name constraint, which rejects the nodes of
+// every cell but `cell_id`. They serve only as trust anchors, whose signatures are not
 // verified.
 Result<std::string> constrain_authorities(std::string_view pem, CellId cell_id);
 

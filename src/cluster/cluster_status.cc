@@ -11,8 +11,10 @@
 #include "cluster/admin_connection.h"
 #include "cluster/exclusion.h"
 #include "cluster/polling.h"
+#include "cluster/running_nodes.h"
 #include "cluster/supervisor.h"
 #include "service/admin_client.h"
+#include "service/cell_map_file.h"
 #include "service/worker_monitor.h"
 #include "store/map_query.h"
 
@@ -23,6 +25,7 @@ namespace {
 constexpr std::size_t kMaxQueryThreadCount = 256;
 // A node needs about 1 s to notice a store's return, or a change of the partition map.
 constexpr Duration kStoreAccessTimeout = 3s;
+constexpr Duration kMaxCopyLag = 30s;
 
 // A node stays ready while it can do part of its job. Its metrics show which part it cannot do.
 struct HealthCheck {
@@ -73,6 +76,9 @@ void query_node(NodeStatus& status) {
       status.counts["connections"] += std::llround(sample.value);
     if (sample.name == "sigedge_store_records")
       status.counts["records"] += std::llround(sample.value);
+    if (sample.name == "sigedge_store_copy_lag_seconds") status.copy_lag_s = sample.value;
+    if (sample.name == service::kCellMapDigestMetric)
+      status.cell_map_digest = std::llround(sample.value);
     for (const HealthCheck& check : kHealthChecks) {
       if (check.is_violated_by(sample)) (status.*check.findings).emplace_back(check.problem);
     }
@@ -137,11 +143,25 @@ void follow_moved_nodes(const std::vector<control::NodeRecord>& records, Cluster
   });
 }
 
+// A store outside the plan is reported with the partition map.
+void add_unplanned_nodes(const Plan& plan, const std::vector<control::NodeRecord>& records,
+                         ClusterStatus& status) {
+  std::vector<NodeStatus> entries;
+  for (const control::NodeRecord& record : records) {
+    if (record.get_role() == Role::kStore || plan.find_node(record.get_name())) continue;
+    const auto node = std::make_shared<const Node>(make_running_node(record, plan.get_cell_id()));
+    entries.push_back({.node = node.get(), .moved_node = node});
+  }
+  query_nodes(entries, query_node);
+  std::ranges::move(entries, std::back_inserter(status.nodes));
+}
+
 Result<> query_registrations(const Plan& plan, control::ControlAdmin& control,
                              ClusterStatus& status) {
   const auto records = control.read_nodes();
   if (!records) return records.error();
   follow_moved_nodes(*records, status);
+  add_unplanned_nodes(plan, *records, status);
   for (NodeStatus& entry : status.nodes) {
     const auto record =
         std::ranges::find(*records, entry.node->name, &control::NodeRecord::get_name);
@@ -157,7 +177,7 @@ Result<> query_registrations(const Plan& plan, control::ControlAdmin& control,
   }
   for (const control::NodeRecord& record : *records) {
     const Result<const Node*> node = plan.find_node(record.get_name());
-    if (!node && record.get_role() != Role::kStore) {
+    if (!node && record.get_role() != Role::kStore && is_planned_name(record.get_name())) {
       status.problems.push_back(
           fmt::format("{} is registered, but the plan lacks it; use the cluster's current plan",
                       record.get_name()));
@@ -285,7 +305,9 @@ void check_redundancy(const Plan& plan, ClusterStatus& status) {
                                           member_count, expected_count));
   }
   for (const Role role : {Role::kProxy, Role::kGateway}) {
-    if (!plan.get_addresses(role).empty()) continue;
+    if (std::ranges::any_of(status.nodes,
+                            [&](const NodeStatus& entry) { return entry.node->role == role; }))
+      continue;
     status.problems.push_back(
         fmt::format("the plan has no active {0}; run `sigedge add {0}`", to_string(role)));
   }
@@ -305,9 +327,33 @@ void check_redundancy(const Plan& plan, ClusterStatus& status) {
   }
 }
 
+void check_cell(const Plan& plan, std::optional<std::uint32_t> cell_map_digest,
+                ClusterStatus& status) {
+  const CellOptions& cell = plan.get_cell(plan.get_cell_id());
+  std::vector<std::string> outdated_names;
+  for (const NodeStatus& entry : status.nodes) {
+    if (cell.partner && !cell.is_joining)
+      status.copy_lag_s = std::max(status.copy_lag_s, entry.copy_lag_s);
+    if (cell_map_digest && entry.cell_map_digest && entry.cell_map_digest != cell_map_digest)
+      outdated_names.push_back(entry.node->name);
+  }
+  if (!outdated_names.empty()) {
+    status.warnings.push_back(
+        fmt::format("another cells.toml than the plan's is in force in {}; distribute it",
+                    fmt::join(outdated_names, ", ")));
+  }
+  if (status.copy_lag_s > kMaxCopyLag / 1.0s) {
+    status.warnings.push_back(fmt::format("{} may lack the flows of the last {:.0f} s",
+                                          plan.get_cell(*cell.partner).name, *status.copy_lag_s));
+  }
+  if (cell.is_joining)
+    status.problems.push_back(
+        fmt::format("it has not joined; run `sigedge cell add {}`", cell.name));
+}
+
 }  // namespace
 
-ClusterStatus query_cluster(const Plan& plan) {
+ClusterStatus query_cluster(const Plan& plan, std::optional<std::uint32_t> cell_map_digest) {
   ClusterStatus status;
   for (const Node& node : plan.nodes) {
     if (!node.is_spare) status.nodes.push_back({.node = &node});
@@ -326,6 +372,7 @@ ClusterStatus query_cluster(const Plan& plan) {
   }
   if (!control_result) status.problems.push_back(control_result.error().message);
   check_redundancy(plan, status);
+  if (plan.has_cells()) check_cell(plan, cell_map_digest, status);
   return status;
 }
 

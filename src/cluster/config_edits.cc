@@ -29,6 +29,9 @@ constexpr std::array kNodeSpecificKeys = {"name",
                                           "trunk.listen_address",
                                           "trunk.advertised_address"};
 
+constexpr std::array kCellSpecificKeys = {"cell.name", "cluster_id", "control.endpoints",
+                                          "core.address", "key_ring"};
+
 Result<toml::table> parse_toml_text(const Result<std::string>& text, const std::string& path) {
   if (!text) return text.error();
   try {
@@ -119,10 +122,11 @@ Result<std::string> read_config_string(const Plan& plan, const Node& node, std::
 }
 
 Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const Node& node) {
+  const bool is_new_cell = plan.has_cells() && plan.get_cell(node.cell_id).is_joining;
   std::vector<Settings> peer_settings;
   std::set<std::string> keys;
   for (const Node& peer : plan.nodes) {
-    if (peer.role != node.role || peer.cell_id != node.cell_id || peer.is_spare ||
+    if (peer.role != node.role || (peer.cell_id == node.cell_id) == is_new_cell || peer.is_spare ||
         peer.name == node.name)
       continue;
     Result<EditedConfig> peer_config = read_edited_config(plan, peer);
@@ -133,6 +137,9 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
   const Result<EditedConfig> config = read_edited_config(plan, node);
   if (!config) return config.error();
   for (const char* key : kNodeSpecificKeys) keys.erase(key);
+  if (is_new_cell) {
+    for (const char* key : kCellSpecificKeys) keys.erase(key);
+  }
 
   Settings settings = config->settings;
   // The host of a spare may have got its public address after the file was written.
@@ -207,6 +214,30 @@ Result<> update_advertised_addresses(const Plan& plan, const Node& proxy) {
     return replace_toml_value(path, *text, *addresses, value);
   return net::write_file_atomically(path, format_toml({{kAdvertisedAddressesKey, value}}) + *text,
                                     0644, net::IfExists::kReplace);
+}
+
+std::vector<SocketAddress> read_advertised_addresses(const Plan& plan, const Node& proxy) {
+  const std::string path = plan.get_config_path(proxy);
+  const Result<toml::table> table = parse_toml_text(net::read_text_file(path), path);
+  const toml::array* const entries = table ? (*table)[kAdvertisedAddressesKey].as_array() : nullptr;
+  std::vector<SocketAddress> addresses;
+  for (std::size_t index = 0; entries != nullptr && index < entries->size(); ++index) {
+    if (const auto address = parse_socket_address((*entries)[index].value_or(std::string())))
+      addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+Result<> update_cell_settings(const Plan& plan, const Node& node) {
+  const std::string path = plan.get_config_path(node);
+  const Result<std::string> text = net::read_text_file(path);
+  const Result<toml::table> table = parse_toml_text(text, path);
+  if (!table) return table.error();
+  const Settings settings = make_cell_settings(plan, node);
+  if (const toml::node* const name = table->at_path("cell.name").node())
+    return replace_toml_value(path, *text, *name, settings.at("cell.name"));
+  return net::write_file_atomically(path, *text + format_toml(settings), 0644,
+                                    net::IfExists::kReplace);
 }
 
 Result<> update_agent_proxies(const Plan& previous_plan, const Plan& plan) {

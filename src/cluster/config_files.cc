@@ -92,6 +92,15 @@ void add_worker_settings(const Plan& plan, const Node& node, const RoleOptions& 
     settings["cpu_share"] = fmt::format("{:.4g}", 1 / static_cast<double>(1 + neighbor_count));
 }
 
+// Returns nothing for a proxy that is behind no NAT.
+std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy) {
+  std::vector<SocketAddress> addresses;
+  const auto host = std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name);
+  if (host == plan.options.hosts.end()) return addresses;
+  for (const IpAddress& ip : host->public_ips) addresses.push_back({ip, proxy.address.port});
+  return addresses;
+}
+
 void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) {
   const PlanOptions& options = plan.options;
   settings["listen_address"] = format_value(node.format_address(node.address));
@@ -151,14 +160,6 @@ Result<> write_toml_file(const std::filesystem::path& path, const Settings& sett
 
 }  // namespace
 
-std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy) {
-  std::vector<SocketAddress> addresses;
-  const auto host = std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name);
-  if (host == plan.options.hosts.end()) return addresses;
-  for (const IpAddress& ip : host->public_ips) addresses.push_back({ip, proxy.address.port});
-  return addresses;
-}
-
 std::string make_peer_url(const Node& member) {
   return "https://" + member.format_address(member.peer_address);
 }
@@ -202,6 +203,17 @@ Settings make_cluster_settings(const Plan& plan, const Node& node) {
   return settings;
 }
 
+Settings make_cell_settings(const Plan& plan, const Node& node) {
+  if (!plan.has_cells()) return {};
+  Settings settings = {{"cell.name", format_value(plan.get_cell(node.cell_id).name)},
+                       {"cell.map_file", format_path(plan, plan.get_config_path(node),
+                                                     plan.directory / kCellMapFileName)}};
+  // The address in the cell map is as of the last export.
+  if (node.cell_address && !node.dns_name.empty())
+    settings["cell_link.listen_address"] = format_value(node.format_address(*node.cell_address));
+  return settings;
+}
+
 Settings make_node_settings(const Plan& plan, const Node& node) {
   const std::filesystem::path path = plan.get_config_path(node);
   Settings settings = make_tls_settings(plan, path, node.get_file_stem());
@@ -218,10 +230,7 @@ Settings make_node_settings(const Plan& plan, const Node& node) {
   if (node.role != Role::kStore) {
     settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role, node.cell_id));
   }
-  if (plan.has_cells()) {
-    settings["cell.name"] = format_value(plan.get_cell(node.cell_id).name);
-    settings["cell.map_file"] = format_path(plan, path, plan.directory / kCellMapFileName);
-  }
+  settings.merge(make_cell_settings(plan, node));
   if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);
   if (node.role == Role::kGateway) add_gateway_settings(plan, node, settings);
@@ -255,6 +264,8 @@ Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path
   for (const auto& [rank, address] : addresses_by_rank) {
     if (proxies.size() < kMaxAgentProxyCount) proxies.push_back(address);
   }
+  if (std::ranges::count(plan.nodes, Role::kProxy, &Node::role) == 0)
+    proxies.push_back(fmt::format("{}:{}", plan.options.service_name, kDefaultBasePort));
   Settings settings = make_tls_settings(plan, path, "phone");
   settings["proxies"] = format_value(proxies);
   settings["service_name"] = format_value(plan.options.service_name);

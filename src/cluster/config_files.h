@@ -16,12 +16,11 @@ Result<> validate_overrides(const Plan& plan);
 using Settings = std::map<std::string, std::string>;
 std::string format_toml(const Settings& settings);
 
-// In these three, `node` is a proxy, store or gateway. The first returns only top-level keys.
+// In these four, `node` is a proxy, store or gateway. The first returns only top-level keys.
 Settings make_cluster_settings(const Plan& plan, const Node& node);
+Settings make_cell_settings(const Plan& plan, const Node& node);
 Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
-// Returns nothing for a proxy that is behind no NAT.
-std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy);
 // Returns the address of `proxy` in agent.toml.
 std::string format_public_address(const Plan& plan, const Node& proxy);
 Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path);

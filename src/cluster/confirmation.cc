@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/polling.h"
+#include "cluster/running_nodes.h"
 #include "net/closed_port.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
@@ -91,10 +92,12 @@ class ConfirmationPoller {
     const Result<std::vector<control::NodeRecord>> records = admin_.control.read_nodes();
     if (!records) return records.error();
     for (const control::NodeRecord& record : *records) {
+      if (admin_.control.get_records().is_excluded(record.get_name())) continue;
       NodeState& node = nodes_[record.get_name()];
       node.is_registered = true;
-      if (record.admin_address.ip.is_wildcard()) continue;
-      node.target = {record.get_name(), record.get_role(), record.admin_address};
+      if (record.admin_address.ip.is_wildcard() && !node.target.name.empty()) continue;
+      node.target = {record.get_name(), record.get_role(),
+                     make_running_node(record, {}).admin_address};
     }
     // A silent spare counts only until its lease expires: a later command would not know of it.
     std::erase_if(nodes_, [&](const auto& entry) {

@@ -80,12 +80,17 @@ std::vector<std::string> list_peer_addresses(const Plan& plan, const std::string
   return addresses;
 }
 
-std::string make_dispatcher_list(const Plan& plan, const std::string& own_address) {
-  std::string text(kDispatcherListHeading);
+std::string format_peer_lines(const Plan& plan, const std::string& own_address) {
+  std::string text;
   for (const std::string& address : list_peer_addresses(plan, own_address)) {
     text += fmt::format("3 sip:{};transport={} 8\n", address,
                         plan.options.core_uses_tls ? "tls" : "tcp");
   }
+  return text;
+}
+
+std::string make_dispatcher_list(const Plan& plan, const std::string& own_address) {
+  std::string text = std::string(kDispatcherListHeading) + format_peer_lines(plan, own_address);
   text += "\n# Sets 1 and 2: the gateways.\n";
   for (const Node& node : plan.nodes) {
     if (is_gateway_of_core_node(plan, node, own_address)) text += format_gateway_lines(plan, node);
@@ -229,6 +234,24 @@ std::string parse_dispatcher_entry(const std::string& line) {
   return fmt::format("{} {}", set_id, uri);
 }
 
+// Adds those of `lines` that an existing dispatcher.list lacks.
+Result<> append_dispatcher_lines(const Plan& plan, std::size_t core_index,
+                                 const std::string& lines) {
+  const std::filesystem::path path = get_core_directory(plan, core_index) / kDispatcherListName;
+  if (std::error_code error; !std::filesystem::exists(path, error)) return {};
+  Result<std::string> text = net::read_text_file(path);
+  if (!text) return text.error();
+  if (!text->ends_with('\n')) *text += '\n';
+  std::set<std::string> entries;
+  for (const auto line : absl::StrSplit(*text, '\n'))
+    entries.insert(parse_dispatcher_entry(std::string(line)));
+  std::istringstream input(lines);
+  for (std::string line; std::getline(input, line);) {
+    if (!entries.contains(parse_dispatcher_entry(line))) *text += line + '\n';
+  }
+  return net::write_file_atomically(path, *text, 0644, net::IfExists::kReplace);
+}
+
 }  // namespace
 
 std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_index) {
@@ -287,27 +310,29 @@ bool has_current_core_files(const Plan& plan) {
 }
 
 Result<> append_core_gateway(const Plan& plan, const Node& gateway) {
-  for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
-    const std::filesystem::path path = get_core_directory(plan, index) / kDispatcherListName;
-    if (std::error_code error;
-        !std::filesystem::exists(path, error) ||
-        !is_gateway_of_core_node(plan, gateway, plan.options.core_addresses[index])) {
-      continue;
-    }
-    Result<std::string> text = net::read_text_file(path);
-    if (!text) return text.error();
-    if (!text->ends_with('\n')) *text += '\n';
-    std::set<std::string> entries;
-    for (const auto line : absl::StrSplit(*text, '\n'))
-      entries.insert(parse_dispatcher_entry(std::string(line)));
-    std::istringstream gateway_lines(format_gateway_lines(plan, gateway));
-    for (std::string line; std::getline(gateway_lines, line);) {
-      if (!entries.contains(parse_dispatcher_entry(line))) *text += line + '\n';
-    }
-    Result<> written = net::write_file_atomically(path, *text, 0644, net::IfExists::kReplace);
-    if (!written) return written;
+  Result<> result;
+  for (std::size_t index = 0; result && index < plan.options.core_addresses.size(); ++index) {
+    if (is_gateway_of_core_node(plan, gateway, plan.options.core_addresses[index]))
+      result = append_dispatcher_lines(plan, index, format_gateway_lines(plan, gateway));
   }
-  return {};
+  return result;
+}
+
+Result<> extend_core_pool(const Plan& plan, std::size_t previous_count) {
+  Result<> result;
+  for (std::size_t index = 0; result && index < plan.options.core_addresses.size(); ++index) {
+    if (index >= previous_count) {
+      const Result<std::string> key_script = read_or_generate_key_script(plan);
+      result = key_script ? write_node_files(plan, index, *key_script) : key_script.error();
+    } else if (std::filesystem::exists(get_core_directory(plan, index))) {
+      result = replace_with_backup(get_core_directory(plan, index) / "node.cfg",
+                                   make_node_script(plan, index));
+      if (result)
+        result = append_dispatcher_lines(
+            plan, index, format_peer_lines(plan, plan.options.core_addresses[index]));
+    }
+  }
+  return result ? write_core_credentials(plan) : result;
 }
 
 }  // namespace sigedge::cluster

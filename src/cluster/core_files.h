@@ -25,5 +25,8 @@ Result<> write_core_files(const Plan& plan);
 bool has_current_core_files(const Plan& plan);
 // Adds the lines of `gateway` that each existing dispatcher.list lacks, and keeps all others.
 Result<> append_core_gateway(const Plan& plan, const Node& gateway);
+// Writes the files of the pool's entries from `previous_count` on, and makes them the others'
+// peers.
+Result<> extend_core_pool(const Plan& plan, std::size_t previous_count);
 
 }  // namespace sigedge::cluster

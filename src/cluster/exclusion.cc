@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "base/quote.h"
 #include "cluster/certificates.h"
+#include "cluster/running_nodes.h"
 #include "control/value_file.h"
 #include "service/directory_lock.h"
 #include "store/rebalance.h"
@@ -34,15 +36,17 @@ Result<control::NamedValues> update_issued_list(
   return names_by_serial;
 }
 
-Result<> write_excluded_certificates(const Plan& plan) {
+Result<> write_excluded_certificates(const Plan& plan, const std::string& added_name) {
   if (!std::filesystem::exists(plan.get_credential_path("node-ca.key"))) return {};
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
-  std::set<std::string> excluded_names;
+  Result<std::set<std::string>> known_names = read_excluded_names(plan);
+  if (!known_names) return known_names.error();
+  std::set<std::string>& excluded_names = *known_names;
+  excluded_names.insert(added_name);
   std::vector<std::filesystem::path> paths;
   for (const Node& node : plan.nodes) {
     if (!node.is_excluded) continue;
-    excluded_names.insert(node.name);
     paths.push_back(plan.get_credential_path(node.get_file_stem() + ".crt"));
   }
   const auto names_by_serial = update_issued_list(plan.get_credential_path("node-ca"), paths);
@@ -60,7 +64,19 @@ Result<> write_excluded_certificates(const Plan& plan) {
                                     0644, net::IfExists::kReplace);
 }
 
+// A pattern has no entry in the plan, and must spare every planned node, present or future.
+Result<> check_excluded_pattern(const Plan& plan, const std::string& pattern) {
+  const std::string prefix = pattern.substr(0, pattern.size() - 1);
+  const std::size_t index = prefix.find(':');
+  if (plan.admin_public_key && index != std::string::npos && parse_role(prefix.substr(0, index)) &&
+      !is_planned_name(prefix))
+    return {};
+  return make_error("pattern is {}, expected ROLE:PREFIX* that matches no ROLE:INDEX",
+                    quote_text(pattern));
+}
+
 Result<> mark_node_excluded(Plan& plan, const std::string& name) {
+  if (net::is_name_pattern(name)) return check_excluded_pattern(plan, name);
   const Result<const Node*> target = plan.find_node(name);
   if (!target) return target.error();
   const Role role = (*target)->role;
@@ -89,7 +105,7 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 Result<> exclude_planned_node(Plan& plan, const std::string& name) {
   return update_plan(plan, [&]() -> Result<> {
     const Result<> marked = mark_node_excluded(plan, name);
-    return marked ? write_excluded_certificates(plan) : marked;
+    return marked ? write_excluded_certificates(plan, name) : marked;
   });
 }
 

@@ -12,6 +12,7 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 
 // Marks the node `name` as excluded in the plan. If the plan has the node authority's key, it also
 // lists every certificate of the node in the file that etcd checks. It contacts no node.
+// `name` can also be the pattern of a shared certificate.
 Result<> exclude_planned_node(Plan& plan, const std::string& name);
 
 // As exclude_planned_node(), but writes no list. That of a plan from a backup could lack later

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "cluster/port_reservation.h"
@@ -111,6 +112,23 @@ bool is_host_in_one_zone(const Plan& plan, const std::string& host_name) {
 }
 
 }  // namespace
+
+Result<> validate_hosts(const PlanOptions& options) {
+  std::set<std::string> names;
+  std::set<IpAddress> ips;
+  for (const Host& host : options.hosts) {
+    if (static_cast<std::size_t>(host.cell_id) >= std::max<std::size_t>(options.cells.size(), 1)) {
+      return make_error("host {} has the target cell:{}, expected a cell of the plan", host.name,
+                        static_cast<int>(host.cell_id));
+    }
+    if (!names.insert(host.name).second ||
+        (options.base_port != 0 && !ips.insert(host.ip).second)) {
+      return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
+                        host.format_address());
+    }
+  }
+  return {};
+}
 
 std::size_t get_host_zone(const Plan& plan, std::string_view host_name) {
   const std::vector<Host>& hosts = plan.options.hosts;

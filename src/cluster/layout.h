@@ -5,6 +5,8 @@
 
 namespace sigedge::cluster {
 
+Result<> validate_hosts(const PlanOptions& options);
+
 // Returns the zone of a host of `plan`, which is 0 for the only host of a local cluster.
 std::size_t get_host_zone(const Plan& plan, std::string_view host_name);
 

@@ -3,6 +3,7 @@
 #include "cluster/exclusion.h"
 #include "cluster/plan_file.h"
 #include "cluster/polling.h"
+#include "cluster/running_nodes.h"
 #include "cluster/supervisor.h"
 #include "net/clock.h"
 #include "net/closed_port.h"
@@ -120,6 +121,12 @@ Result<> claim_node_unless_last(control::ControlAdmin& control, const Plan& plan
            std::ranges::count(*claimed_names, other.name) == 0 && check_readiness(other);
   };
   if (std::ranges::any_of(plan.nodes, will_serve)) return {};
+  const Result<std::vector<control::NodeRecord>> records = control.read_nodes();
+  if (records && std::ranges::any_of(*records, [&](const control::NodeRecord& record) {
+        return !plan.find_node(record.get_name()) &&
+               will_serve(make_running_node(record, node.cell_id));
+      }))
+    return {};
   if (Result<> released = control.release_drain_claim(node.role, node.name); !released)
     return released;
   return make_error("cannot drain {0}: it is the only {1} that is ready and not draining",

@@ -151,7 +151,9 @@ std::size_t Node::make_next_activation_count() const {
                                net::read_wall_time().time_since_epoch().count());
 }
 
-std::string Node::get_zone_name() const { return fmt::format("zone-{}", zone_index); }
+std::string Node::get_zone_name() const {
+  return zone_name.empty() ? fmt::format("zone-{}", zone_index) : zone_name;
+}
 
 std::string Node::get_file_stem() const { return fmt::format("{}-{}", to_string(role), index); }
 
@@ -172,10 +174,14 @@ Result<CellId> Plan::find_cell(std::string_view name) const {
   return make_error("cell is {}, expected one of {}", quote_text(name), fmt::join(names, ", "));
 }
 
+std::string Plan::label_text(CellId id, const std::string& text) const {
+  return has_cells() ? fmt::format("{}: {}", get_cell(id).name, text) : text;
+}
+
 std::vector<CellId> Plan::list_cell_ids() const {
   std::set<CellId> ids;
   for (const Node& node : nodes) {
-    if (!has_cells() || !get_cell(node.cell_id).is_removed) ids.insert(node.cell_id);
+    if (!is_cell_removed(node.cell_id)) ids.insert(node.cell_id);
   }
   return {ids.begin(), ids.end()};
 }

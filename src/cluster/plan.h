@@ -52,6 +52,8 @@ struct Host {
 // ADDRESS that is not an IP address becomes `dns_name`.
 Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_hosts = {});
 
+inline constexpr std::uint16_t kDefaultBasePort = 7400;
+
 struct RoleOptions {
   std::size_t count = 1;
   // Nodes with the next indexes. They are configured, but not started or in the partition map.
@@ -67,6 +69,7 @@ struct CellOptions {
   std::optional<CellId> partner;
   std::vector<std::string> core_addresses;  // Of its gateways. The default is the plan's.
   std::size_t initial_store_count = 0;      // Set when its nodes are assigned.
+  bool is_joining = false;                  // Its weight and partner are not yet in force.
   bool is_removed = false;                  // Its nodes are then spares, and its ID stays unused.
 };
 
@@ -127,6 +130,7 @@ struct Node {
   std::optional<SocketAddress> cell_address;
   // Of its host. The addresses are then as of the latest resolve_dns_names().
   std::string dns_name;
+  std::string zone_name;  // Only of a running node that the plan lacks.
 
   // Returns one of its addresses as HOST:PORT, with `dns_name` if there is one.
   [[nodiscard]] std::string format_address(const SocketAddress& own_address) const;
@@ -156,11 +160,16 @@ struct Plan {
   std::shared_ptr<PortReservation> port_reservation;
 
   [[nodiscard]] bool has_cells() const { return !options.cells.empty(); }
+  [[nodiscard]] bool is_cell_removed(CellId id) const {
+    return has_cells() && get_cell(id).is_removed;
+  }
   // Both require has_cells().
   [[nodiscard]] const CellOptions& get_cell(CellId id) const;
   [[nodiscard]] CellOptions& get_cell(CellId id);
   // `name` is a cell's name or ID. Removed cells are not found.
   [[nodiscard]] Result<CellId> find_cell(std::string_view name) const;
+  // Returns `text`, after the cell's name if the plan has cells.
+  [[nodiscard]] std::string label_text(CellId id, const std::string& text) const;
   // Returns the cells of `nodes` that are not removed.
   [[nodiscard]] std::vector<CellId> list_cell_ids() const;
   // Returns a copy with only the nodes of that cell, as operations on a running cluster need it.
@@ -208,6 +217,11 @@ Result<> create_cluster_identity(Plan& plan);
 // Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it. The
 // proxies in agent.toml, and cells.toml, follow the change. `plan` then has all cells.
 Result<> update_plan(Plan& plan, const std::function<Result<>()>& change);
+// Writes the configuration of a new node. It issues the credential, or checks the supplied one if
+// the plan lacks the authority's key.
+Result<> write_new_node_files(const Plan& plan, const Node& node);
+// Gives every node a certificate that names its cell, or checks the supplied ones.
+Result<> certify_node_cells(const Plan& plan);
 // Replaces the key and certificate of every node and of the admin.
 Result<> renew_node_credentials(const Plan& plan);
 // Returns the files and subdirectories of `directory` that belong to a plan.

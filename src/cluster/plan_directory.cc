@@ -24,23 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<> validate_hosts(const PlanOptions& options) {
-  std::set<std::string> names;
-  std::set<IpAddress> ips;
-  for (const Host& host : options.hosts) {
-    if (static_cast<std::size_t>(host.cell_id) >= std::max<std::size_t>(options.cells.size(), 1)) {
-      return make_error("host {} has the target cell:{}, expected a cell of the plan", host.name,
-                        static_cast<int>(host.cell_id));
-    }
-    if (!names.insert(host.name).second ||
-        (options.base_port != 0 && !ips.insert(host.ip).second)) {
-      return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
-                        host.format_address());
-    }
-  }
-  return {};
-}
-
 Result<> assign_nodes(Plan& plan) {
   const PlanOptions& options = plan.options;
   if (options.zone_count == 0) return Error{"zone count is 0, expected at least 1"};
@@ -81,7 +64,8 @@ CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
   if (node.role == Role::kControl && hosts.front().starts_with("127.")) {
     hosts.emplace_back("127.0.0.1");
   }
-  return make_node_profile(node.role, node.name, hosts, node.cell_id);
+  return make_node_profile(node.role, node.name, hosts,
+                           plan.has_cells() ? std::optional(node.cell_id) : std::nullopt);
 }
 
 Result<> write_node_files(const Plan& plan, const Node& node, const Authority& authority) {
@@ -183,12 +167,13 @@ Result<> check_supplied_credential(const Plan& plan, const Node& node) {
         node.name, context.error().message);
   }
   const net::CertificateInfo certificate = (*context)->get_certificate_info();
-  if (certificate.role == node.role && certificate.identity == node.name &&
-      CellId{certificate.cell_id} == node.cell_id)
-    return {};
-  return make_error(
-      "{}.crt is for {}, expected the URI SAN {}", prefix, certificate.identity,
-      net::make_node_uri(node.role, node.name, static_cast<std::uint8_t>(node.cell_id)));
+  if (certificate.role != node.role || !net::matches_node_name(certificate.identity, node.name)) {
+    return make_error("{}.crt is for {}, expected the URI SAN {}", prefix, certificate.identity,
+                      net::make_node_uri(node.role, node.name));
+  }
+  const auto cell_id = static_cast<std::uint8_t>(node.cell_id);
+  if (!plan.has_cells() || (certificate.has_cell_uri && certificate.cell_id == cell_id)) return {};
+  return make_error("{}.crt lacks the URI SAN {}", prefix, net::make_cell_uri(cell_id));
 }
 
 Result<> append_new_node(Plan& plan, Role role, CellId cell_id, std::string_view target,
@@ -210,14 +195,7 @@ Result<> append_new_node(Plan& plan, Role role, CellId cell_id, std::string_view
   resolve_dns_names(plan);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
   if (result) result = check_new_node(plan.nodes.back());
-  if (!result) return result;
-  const Node& node = plan.nodes.back();
-  if (!fs::exists(plan.get_credential_path("node-ca.key"))) {
-    result = check_supplied_credential(plan, node);
-    return result && role != Role::kControl ? write_node_config(plan, node) : result;
-  }
-  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
-  return authority ? write_node_files(plan, node, *authority) : authority.error();
+  return result ? write_new_node_files(plan, plan.nodes.back()) : result;
 }
 
 Result<> check_export_directory(const Plan& plan, std::string_view host_name,
@@ -323,6 +301,25 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
   return result ? update_agent_proxies(previous_plan, plan) : result;
 }
 
+Result<> write_new_node_files(const Plan& plan, const Node& node) {
+  if (!fs::exists(plan.get_credential_path("node-ca.key"))) {
+    const Result<> checked = check_supplied_credential(plan, node);
+    return checked && node.role != Role::kControl ? write_node_config(plan, node) : checked;
+  }
+  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
+  return authority ? write_node_files(plan, node, *authority) : authority.error();
+}
+
+Result<> certify_node_cells(const Plan& plan) {
+  if (fs::exists(plan.get_credential_path("node-ca.key"))) return renew_node_credentials(plan);
+  for (const Node& node : plan.nodes) {
+    if (Result<> checked = node.is_excluded ? Result<>() : check_supplied_credential(plan, node);
+        !checked)
+      return checked;
+  }
+  return {};
+}
+
 Result<> renew_node_credentials(const Plan& plan) {
   // A certificate and its key are two files, which an export or another renewal must not mix.
   const Result<net::FileDescriptor> lock = service::lock_directory(plan.directory);
@@ -341,7 +338,7 @@ Result<> renew_node_credentials(const Plan& plan) {
                                   plan.get_credential_path("admin"), net::IfExists::kReplace);
   for (const Node& node : plan.nodes) {
     if (!result) break;
-    if (excluded_names->contains(node.name)) continue;
+    if (excluded_names->contains(node.name) || plan.is_cell_removed(node.cell_id)) continue;
     result = authority->issue_files(make_planned_profile(plan, node),
                                     plan.get_credential_path(node.get_file_stem()),
                                     net::IfExists::kReplace);
@@ -392,10 +389,12 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   std::set<fs::path> paths = {plan.directory / kPlanFileName,
                               plan.get_credential_path("node-ca.crt")};
   if (plan.has_cells()) paths.insert(plan.directory / kCellMapFileName);
+  // It follows edits of the nodes' files, and their DNS names.
+  if (Result<> written = write_cell_map(plan); !written) return written;
   for (const Node* node : *nodes) {
     if (const fs::path path = get_initialized_path(plan, node->cell_id); fs::exists(path))
       paths.insert(path);
-    if (excluded_names->contains(node->name)) continue;
+    if (excluded_names->contains(node->name) || plan.is_cell_removed(node->cell_id)) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
     if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));
@@ -440,6 +439,12 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   // An export from before the plan's upgrade has the keys of every role.
   if (plan.admin_public_key && !fs::exists(output_directory / "credentials" / "admin.key")) {
     fs::remove(output_directory / "credentials" / kKeyRingFileName);
+  }
+  // A host must not keep the keys of a former guest.
+  for (const CellOptions& cell : plan.options.cells) {
+    const fs::path path = plan.get_key_ring_path(Role::kProxy, cell.id);
+    if (!paths.contains(path) && !fs::exists(output_directory / "credentials" / "admin.key"))
+      fs::remove(output_directory / path.lexically_relative(plan.directory));
   }
   return write_firewall_rules(plan, *nodes, output_directory);
 }

@@ -64,7 +64,7 @@ namespace sigedge::cluster {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index,
                                    dns_name, cell_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CellOptions, id, name, region, weight, partner, core_addresses,
-                                   initial_store_count, is_removed)
+                                   initial_store_count, is_joining, is_removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, cells, proxies, stores, gateways, listeners,
                                    control_count, zone_count, hosts, use_ipv6, use_distinct_ips,

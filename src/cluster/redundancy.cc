@@ -30,7 +30,8 @@ std::vector<std::string_view> list_consequences(const Plan& plan,
       plan.options.zone_count >= kReplicaCount ? store_zones.size() : count_failed(Role::kStore);
 
   std::vector<std::string_view> consequences;
-  if (count_remaining(Role::kProxy) == 0) consequences.emplace_back("every proxy");
+  if (count_failed(Role::kProxy) != 0 && count_remaining(Role::kProxy) == 0)
+    consequences.emplace_back("every proxy");
   if (count_remaining(Role::kGateway) == 0) consequences.emplace_back("every gateway");
   if (count_failed(Role::kListener) != 0 && count_remaining(Role::kListener) == 0) {
     consequences.emplace_back("every listener");

@@ -34,6 +34,11 @@ bool has_saved_state(const Plan& plan, const std::vector<const Node*>& nodes) {
   });
 }
 
+std::string read_cell_map_text(const Plan& plan) {
+  const Result<std::string> text = net::read_text_file(plan.directory / kCellMapFileName);
+  return text ? *text : "";
+}
+
 std::string read_log_excerpt(const std::filesystem::path& log_path) {
   const Result<std::string> log = net::read_text_file(log_path);
   if (!log) return log.error().message;
@@ -119,7 +124,9 @@ Result<> check_readiness(const Node& node, Duration timeout) {
 }
 
 Supervisor::Supervisor(Plan plan, SupervisorOptions options)
-    : plan_(std::move(plan)), options_(std::move(options)) {
+    : plan_(std::move(plan)),
+      options_(std::move(options)),
+      cell_map_text_(read_cell_map_text(plan_)) {
   if (options_.sigedge_path.empty()) {
     options_.sigedge_path =
         std::filesystem::read_symlink("/proc/self/exe").replace_filename("sigedge");
@@ -246,7 +253,9 @@ Result<> Supervisor::publish_map(CellId cell_id) {
   const Plan plan = plan_.select_cell(cell_id);
   const auto nodes = plan.find_host_nodes(options_.host_name);
   const std::optional<std::string> signer = nodes ? find_map_signer(plan, *nodes) : std::nullopt;
-  if (!signer) return {};
+  // Only the administrator can give an added cell the revocations.
+  if (!signer || (signer != "admin" && plan.has_cells() && plan.get_cell(cell_id).is_joining))
+    return {};
   Result<> result = publish_initial_partition_map(copy_resolved_plan(plan), *signer);
   if (!result && result.error().message == kLostMapMessage &&
       !std::exchange(has_reported_lost_map_, true)) {
@@ -292,6 +301,7 @@ Result<> Supervisor::start_added_nodes() {
   if (!plan) return plan.error();
   plan_.nodes = std::move(plan->nodes);
   plan_.options = std::move(plan->options);
+  apply_cell_changes();
   for (const Node& node : plan_.nodes) {
     const auto child = children_.find(node.name);
     if (child == children_.end()) continue;
@@ -303,6 +313,19 @@ Result<> Supervisor::start_added_nodes() {
       start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy, Role::kListener});
   const Result<> written = write_process_list();
   return started ? written : started.error();
+}
+
+void Supervisor::apply_cell_changes() {
+  const std::string text = read_cell_map_text(plan_);
+  if (std::exchange(cell_map_text_, text) == text) return;
+  for (const Node& node : plan_.nodes) {
+    if (!plan_.is_cell_removed(node.cell_id)) {
+      send_signal(node, SIGHUP);
+      continue;
+    }
+    // The second signal skips the drain.
+    for (const int signal_number : {SIGTERM, SIGINT}) send_signal(node, signal_number);
+  }
 }
 
 void Supervisor::stop_cluster(Duration timeout) {
@@ -340,8 +363,8 @@ Result<> Supervisor::start_node(const Node& node) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
   }
   Command command = options_.get_command_prefix ? options_.get_command_prefix(node) : Command{};
-  // SIGHUP reloads the other nodes, but would end etcd, which reads its files for each connection.
-  if (node.role == Role::kControl) command.insert(command.end(), {"env", "--ignore-signal=HUP"});
+  // SIGHUP would end etcd, and a node that has not yet installed its handler.
+  command.insert(command.end(), {"env", "--ignore-signal=HUP"});
   command.insert(command.end(), {"setpriv", "--pdeathsig", "KILL"});
   std::ranges::move(make_command(node), std::back_inserter(command));
   const Result<pid_t> pid = spawn_process(std::move(command), get_log_path(node));

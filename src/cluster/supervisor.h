@@ -65,7 +65,8 @@ class Supervisor {
   // Makes spares of the nodes that were drained while this host did not run them, and stops them.
   // Fails while etcd does not answer, and does nothing after its first success.
   Result<> stop_drained_nodes();
-  // Reads the plan again, and starts the nodes that `sigedge add` activated.
+  // Reads the plan again, and starts the nodes that `sigedge add` activated. After a change
+  // of cells.toml, it reloads the others, and stops those of removed cells.
   Result<> start_added_nodes();
   // Sends SIGTERM to all children, and SIGKILL to those that remain after `timeout`.
   void stop_cluster(Duration timeout);
@@ -95,6 +96,7 @@ class Supervisor {
   // Runs `action` for each cell that is not in `finished_ids`, and adds those where it succeeds.
   Result<> run_once_per_cell(std::set<CellId>& finished_ids,
                              Result<> (Supervisor::*action)(CellId));
+  void apply_cell_changes();
   Result<> publish_maps();
   Result<> publish_map(CellId cell_id);
   Result<> stop_drained_cell_nodes(CellId cell_id);
@@ -112,6 +114,7 @@ class Supervisor {
 
   Plan plan_;
   SupervisorOptions options_;
+  std::string cell_map_text_;
   std::set<CellId> published_cell_ids_;
   std::set<CellId> drain_checked_cell_ids_;
   bool has_reported_lost_map_ = false;

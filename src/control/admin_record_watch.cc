@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/byte_io.h"
+#include "control/cell_peers.h"
 #include "control/key_layout.h"
 #include "service/log.h"
 
@@ -12,7 +13,7 @@ namespace {
 constexpr const char* kRecordFileName = "admin-records";
 // In that file until its records have first been current.
 constexpr const char* kIncompleteMarkerName = "incomplete";
-// etcd has this long to name a revocation that every disk has lost.
+// etcd and another cell have this long to supply a revocation that every disk lacks.
 constexpr Duration kEtcdTimeout = 1s;
 
 }  // namespace
@@ -54,9 +55,14 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
   });
 }
 
-void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
+void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores, const CellMap& cell_map) {
   stores_ = stores;
   std::vector<RecordPeer> peers;
+  if (config_.role == net::NodeRole::kStore) {
+    peers = select_cell_peers(cell_map,
+                              std::hash<std::string>()(config_.name) / 2 +
+                                  (net::read_monotonic_time() - start_time_) / kCellPeerInterval);
+  }
   for (const StoreNode& store : stores) {
     if (store.state != StoreState::kLost && store.name != config_.name)
       peers.push_back({store.name, net::NodeRole::kStore, store.address});
@@ -91,7 +97,12 @@ void AdminRecordWatch::handle_change(const std::optional<Error>& error) {
   using enum RecordReplica::EtcdState;
   const bool has_timed_out =
       was_current_ && net::read_monotonic_time() - start_time_ >= kEtcdTimeout;
-  replica_.update_current(stores_, has_read_etcd_ ? kRead : has_timed_out ? kSilent : kAwaited);
+  // A cell that was stopped as a whole can have missed what the others confirmed.
+  const bool awaits_other_cell =
+      was_current_ && !has_timed_out && config_.role == net::NodeRole::kStore &&
+      !config_.cell_map_path.empty() && !replica_.has_other_cell_answer();
+  const auto etcd_state = has_read_etcd_ ? kRead : has_timed_out ? kSilent : kAwaited;
+  replica_.update_current(stores_, awaits_other_cell ? kAwaited : etcd_state);
   const AdminRecords& records = get_records();
   const std::pair state(records.get_digest(), is_current());
   if (std::exchange(published_state_, state) == state) return;

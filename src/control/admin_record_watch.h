@@ -18,8 +18,8 @@ class AdminRecordWatch {
 
   // `subscriber` runs after each change of get_records() or is_current().
   void subscribe(net::Task subscriber) { subscribers_.push_back(std::move(subscriber)); }
-  // Call it periodically.
-  void poll_stores(const std::vector<StoreNode>& stores);
+  // Call it periodically. A store also polls other cells of `cell_map`.
+  void poll_stores(const std::vector<StoreNode>& stores, const CellMap& cell_map);
   // Returns the reply to a request of a record protocol, which is empty if it is refused.
   Bytes answer_request(const RecordPeer& peer, std::string_view alpn, ByteView request);
 

@@ -62,6 +62,9 @@ class AdminRecords {
     return std::ranges::count_if(revocations_.buckets, std::not_fn(&Revocations::Bucket::empty));
   }
   [[nodiscard]] const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
+  [[nodiscard]] bool is_excluded(std::string_view name) const {
+    return net::matches_any_node_name(excluded_names_, name);
+  }
   // These two are those of `cell_id`.
   [[nodiscard]] const std::string& get_store_list_name() const { return store_list_name_; }
   [[nodiscard]] const std::optional<StoreList>& get_store_list() const { return store_list_; }

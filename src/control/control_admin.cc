@@ -481,6 +481,11 @@ Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
   });
 }
 
+Result<> ControlAdmin::adopt_changes(std::vector<RevocationChange> changes) {
+  state_->written_changes = std::move(changes);
+  return state_->update_durable_copy([] { return Result<>(); });
+}
+
 Result<> ControlAdmin::synchronize_records() {
   return state_->update_durable_copy([&] { return state_->write_missing_records(); });
 }

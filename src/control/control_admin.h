@@ -77,6 +77,9 @@ class ControlAdmin {
   // caller must then wait for confirmation. Entries that expired by `now` can be removed.
   Result<> write_revocations(std::vector<RevocationChange> changes, ClusterTime now = {});
   Result<> write_exclusion(std::string_view node_name);
+  // Completes the records and the durable copy from each other, which has `changes` if another
+  // ControlAdmin has written them. check_written_changes() then checks those.
+  Result<> adopt_changes(std::vector<RevocationChange> changes);
   // Completes etcd's named records and the durable copy from each other.
   Result<> synchronize_records();
   // Exchanges records with `nodes`, and saves them. It waits briefly for those that are silent.

@@ -142,7 +142,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   void poll_stores() {
     const PartitionMap* const map = map_watch.find_latest_map();
     const std::vector<StoreNode>& stores = map != nullptr ? map->nodes : offered_stores;
-    if (!stores.empty()) record_watch.poll_stores(stores);
+    if (!stores.empty()) record_watch.poll_stores(stores, *get_cell_map());
   }
 
   void poll_stores_until_current() {
@@ -179,6 +179,9 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   // Of a peer's or the database's map. A store without saved state or etcd gets the records there.
   std::vector<StoreNode> offered_stores;
   bool has_restored_views = false;
+  std::function<std::shared_ptr<const CellMap>()> get_cell_map = [] {
+    return std::make_shared<const CellMap>();
+  };
   net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
   net::Timer startup_poll_timer{etcd.get_loop(), [this] { poll_stores_until_current(); }};
   // Reveals an unwritable state directory before a revocation depends on it.
@@ -247,6 +250,7 @@ bool ControlClient::is_connected() const { return state_->etcd.is_connected(); }
 
 void ControlClient::serve_admin_port(service::Node& node) {
   add_metrics(node.get_metrics());
+  state_->get_cell_map = [&node] { return node.get_cell_map(); };
   for (const char* alpn : {kRecordAlpn, kLegacyFetchAlpn, kLegacyPushAlpn}) {
     node.set_admin_service(alpn, [alpn, weak_state = std::weak_ptr(state_)](
                                      ByteView request, const service::AdminReply& send_reply) {

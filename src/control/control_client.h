@@ -65,7 +65,8 @@ class ControlClient {
   [[nodiscard]] bool has_registered() const;
   // Whether etcd answers, and accepts writes.
   [[nodiscard]] bool is_connected() const;
-  // Adds metrics, and exchanges records with commands. `node` must have the same loop.
+  // Adds metrics, and exchanges records with commands and other cells. `node` must have the same
+  // loop, and outlive the client.
   void serve_admin_port(service::Node& node);
 
   // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it

@@ -43,7 +43,8 @@ bool MemberTracker::update_members(
 
 bool MemberTracker::remove_members(const std::set<std::string>& names) {
   const std::size_t previous_count = entries_.size();
-  for (const std::string& name : names) entries_.erase(name);
+  std::erase_if(entries_,
+                [&](const auto& entry) { return net::matches_any_node_name(names, entry.first); });
   count_expired_entries();
   return entries_.size() != previous_count;
 }

@@ -49,7 +49,8 @@ void MemberWatch::restore_saved_members() {
 
 void MemberWatch::update_members() {
   ValuesByName registrations = mirror_.get_values(prefix_);
-  for (const std::string& name : records_.get_excluded_names()) registrations.erase(name);
+  std::erase_if(registrations,
+                [&](const auto& entry) { return records_.is_excluded(entry.first); });
   if (verifier_.requires_signatures()) {
     std::erase_if(registrations, [](const auto& entry) { return entry.second.empty(); });
     remove_stale_registrations(registrations);

@@ -103,7 +103,9 @@ RecordLink::RecordLink(net::EventLoop& loop,
                 .peer_roles = {peer_.role},
                 .peer_name = peer_.name,
                 .alpn = kRecordAlpn,
-                .fallback_alpns = {kLegacyFetchAlpn}},
+                .fallback_alpns = {kLegacyFetchAlpn},
+                .cross_cell_alpns =
+                    std::vector<std::string>(peer_.is_in_other_cell ? 1 : 0, kRecordAlpn)},
                {.on_open =
                     [this](const net::CertificateInfo&) {
                       reply_deadline_ = kNoDeadline;

@@ -84,6 +84,10 @@ std::optional<RecordReplica::Response> RecordReplica::handle_message(const Recor
 }
 
 void RecordReplica::add_answer(const RecordPeer& peer, bool is_peer_current, bool is_peer_intact) {
+  if (peer.is_in_other_cell) {
+    has_other_cell_answer_ = true;
+    return;
+  }
   Answer& answer = answers_[peer.name];
   answer = {peer.role, answer.is_current || is_peer_current, answer.is_intact || is_peer_intact};
 }
@@ -98,8 +102,7 @@ std::size_t RecordReplica::count_silent_domains(const std::vector<StoreNode>& st
   std::set<std::string_view> domains;
   std::set<std::string_view> named_domains;
   for (const StoreNode& store : stores) {
-    if (store.state == StoreState::kLost || records_.get_excluded_names().contains(store.name))
-      continue;
+    if (store.state == StoreState::kLost || records_.is_excluded(store.name)) continue;
     const std::string_view domain = *domains.insert(get_failure_domain(store, stores)).first;
     if (has_answer(store.name) && (!needs_intact_disk || answers_.at(store.name).is_intact))
       named_domains.insert(domain);
@@ -116,7 +119,7 @@ void RecordReplica::update_current(const std::vector<StoreNode>& stores, EtcdSta
       (silent_count == 0 || (etcd_state == EtcdState::kRead &&
                              count_silent_domains(stores, /*needs_intact_disk=*/true) <= 1));
   for (const auto& [name, answer] : answers_) {
-    if (!answer.is_current || records_.get_excluded_names().contains(name)) continue;
+    if (!answer.is_current || records_.is_excluded(name)) continue;
     const auto store = std::ranges::find(stores, name, &StoreNode::name);
     is_current_ |= answer.role == net::NodeRole::kStore
                        ? store != stores.end() && store->state != StoreState::kLost

@@ -19,6 +19,7 @@ struct RecordPeer {
   std::string name;
   net::NodeRole role{};
   SocketAddress address;
+  bool is_in_other_cell = false;  // It supplies records, but makes no copy current.
 
   friend bool operator==(const RecordPeer&, const RecordPeer&) = default;
 };
@@ -52,6 +53,7 @@ class RecordReplica {
   // Notes that this copy has every record of `peer`.
   void add_answer(const RecordPeer& peer, bool is_peer_current, bool is_peer_intact = false);
   [[nodiscard]] bool has_answer(const std::string& name) const { return answers_.contains(name); }
+  [[nodiscard]] bool has_other_cell_answer() const { return has_other_cell_answer_; }
   // Whether a confirmed revocation is known to be missing, and no current node says otherwise.
   [[nodiscard]] bool has_lost_revocation() const;
 
@@ -82,6 +84,7 @@ class RecordReplica {
   std::string name_;
   AdminRecords records_;
   bool is_current_ = false;
+  bool has_other_cell_answer_ = false;
   std::map<std::string, Answer> answers_{{name_, {}}};
   std::uint64_t next_id_;  // Pages rotate, so that a record that peers reject hides no other.
 };

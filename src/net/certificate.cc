@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/phone_uri.h"
@@ -22,6 +23,7 @@ namespace {
 constexpr std::array<std::string_view, 6> kRoleNames = {"proxy",   "store", "gateway",
                                                         "control", "admin", "listener"};
 constexpr const char* kNodeUriPrefix = "sigedge://";
+constexpr const char* kCellUriScheme = "sigedge-cell:";
 
 void free_openssl_buffer(unsigned char* buffer) { OPENSSL_free(buffer); }
 
@@ -60,6 +62,17 @@ std::string remove_leading_zeros(const std::string& digits) {
 
 bool is_node_uri(const std::string& uri) { return absl::StartsWithIgnoreCase(uri, kNodeUriPrefix); }
 
+Result<> read_cell_uri(const std::vector<std::string>& uris, CertificateInfo& info) {
+  for (const std::string& uri : uris) {
+    if (!absl::StartsWithIgnoreCase(uri, kCellUriScheme)) continue;
+    std::from_chars(uri.data() + uri.rfind('-') + 1, uri.data() + uri.size(), info.cell_id);
+    if (std::exchange(info.has_cell_uri, true) || uri != make_cell_uri(info.cell_id))
+      return make_error("certificate URI is {}, expected one sigedge-cell://cell-ID",
+                        quote_text(uri));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string_view to_string(NodeRole role) { return kRoleNames[static_cast<std::size_t>(role)]; }
@@ -70,13 +83,22 @@ std::optional<NodeRole> parse_node_role(std::string_view text) {
   return static_cast<NodeRole>(name - kRoleNames.begin());
 }
 
-std::string make_node_uri_host(NodeRole role, std::uint8_t cell_id) {
-  if (cell_id == 0) return std::string(to_string(role));
-  return fmt::format("{}.cell-{}", to_string(role), cell_id);
+std::string make_node_uri(NodeRole role, std::string_view name) {
+  return fmt::format("{}{}/{}", kNodeUriPrefix, to_string(role), name);
 }
 
-std::string make_node_uri(NodeRole role, std::string_view name, std::uint8_t cell_id) {
-  return fmt::format("{}{}/{}", kNodeUriPrefix, make_node_uri_host(role, cell_id), name);
+std::string make_cell_uri(std::uint8_t cell_id) {
+  return fmt::format("{}//cell-{}", kCellUriScheme, cell_id);
+}
+
+bool matches_node_name(std::string_view pattern, std::string_view name) {
+  return is_name_pattern(pattern) ? name.starts_with(pattern.substr(0, pattern.size() - 1))
+                                  : name == pattern;
+}
+
+bool matches_any_node_name(const std::set<std::string>& patterns, std::string_view name) {
+  return std::ranges::any_of(
+      patterns, [&](const std::string& pattern) { return matches_node_name(pattern, name); });
 }
 
 Result<std::string> parse_serial_number(std::string_view text) {
@@ -128,17 +150,15 @@ Result<CertificateInfo> read_certificate_info(const X509& certificate) {
   if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
     const std::string_view path = std::string_view{*uri}.substr(std::strlen(kNodeUriPrefix));
     const std::size_t slash_index = path.find('/');
-    const std::string_view host = path.substr(0, slash_index);
-    info.role = parse_node_role(host.substr(0, host.find('.')));
-    std::from_chars(host.data() + (host.find('-') + 1), host.data() + host.size(), info.cell_id);
-    if (!info.role || slash_index == std::string_view::npos ||
-        host != make_node_uri_host(*info.role, info.cell_id)) {
+    info.role = parse_node_role(path.substr(0, slash_index));
+    if (!info.role || slash_index == std::string_view::npos) {
       return make_error(
           "certificate URI is \"{}\", expected sigedge://ROLE/NAME with the role proxy, store, "
           "gateway, listener, control or admin",
           *uri);
     }
     info.identity = path.substr(slash_index + 1);
+    if (const Result<> read = read_cell_uri(uris, info); !read) return read.error();
   } else {
     const auto phone_uri = std::find_if(uris.begin(), uris.end(), has_phone_uri_scheme);
     info.identity = phone_uri != uris.end() ? *phone_uri : read_common_name(certificate);

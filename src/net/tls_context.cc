@@ -134,7 +134,7 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse_
 }
 
 Result<> TlsContext::Credentials::check_exclusion(const CertificateInfo& peer) const {
-  if (!peer.role || !excluded_names.contains(peer.identity)) return {};
+  if (!peer.role || !matches_any_node_name(excluded_names, peer.identity)) return {};
   return make_error("node {} is excluded", peer.identity);
 }
 
@@ -160,7 +160,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create(
 }
 
 bool TlsContext::is_excluded(const std::string& name) const {
-  return get_credentials()->excluded_names.contains(name);
+  return matches_any_node_name(get_credentials()->excluded_names, name);
 }
 
 void TlsContext::exclude_nodes(std::set<std::string> names) {

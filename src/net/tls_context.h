@@ -18,6 +18,7 @@ struct TlsFiles {
   std::string certificate;
   std::string key;        // Its unencrypted RSA or ECDSA private key.
   std::string authority;  // The authorities that are trusted to issue peers' certificates.
+  std::string node_name;  // Tells peers which node holds a shared certificate.
 };
 
 // The contents of the same three files.
@@ -44,7 +45,8 @@ class TlsContext {
   // Describes the holder's own certificate, and is empty without one.
   [[nodiscard]] CertificateInfo get_certificate_info() const;
 
-  // Rejects every node certificate that has one of `names`, also after reload().
+  // Rejects every node certificate that has one of `names`, which may be patterns, also after
+  // reload().
   void exclude_nodes(std::set<std::string> names);
   [[nodiscard]] bool is_excluded(const std::string& name) const;
 

@@ -33,6 +33,7 @@ struct TlsContext::Credentials {
   CertificateInfo certificate_info;
   Digest authority_digest{};  // Of the PEM text.
   std::set<std::string> excluded_names;
+  std::string node_name;  // As in TlsFiles.
 };
 
 // `name` identifies `pem` in errors.

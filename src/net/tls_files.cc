@@ -32,6 +32,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
 Result<> TlsContext::reload(const CandidateCheck& check_candidate) {
   auto credentials = read_credentials(files_);
   if (!credentials) return credentials.error();
+  (*credentials)->node_name = files_.node_name;
   if (check_candidate) {
     TlsContext candidate;
     candidate.credentials_ = *credentials;

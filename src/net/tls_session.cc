@@ -1,5 +1,6 @@
 #include "net/tls_session.h"
 
+#include <absl/strings/ascii.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
@@ -114,11 +115,23 @@ std::string_view get_selected_alpn(const SSL* ssl) {
   return to_string_view({alpn, size});
 }
 
+// A node with a shared certificate sends its name as the server name, which the handshake's
+// transcript authenticates.
+void adopt_claimed_name(const SSL* ssl, const X509& certificate, TlsSessionOptions& options) {
+  if (SSL_is_server(ssl) == 0 || options.peer_roles.empty() || !options.peer_name.empty()) return;
+  const char* const name = SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name);
+  const Result<CertificateInfo> peer = read_certificate_info(certificate);
+  if (name != nullptr && peer && is_name_pattern(peer->identity) &&
+      std::ranges::all_of(std::string_view{name}, absl::ascii_isgraph))
+    options.peer_name = name;
+}
+
 int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   const auto* const ssl =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   SessionData& session = get_session_data(SSL_get_rbio(ssl));
   try {
+    adopt_claimed_name(ssl, *X509_STORE_CTX_get0_cert(store), session.options);
     return record_peer_certificate(session, store, get_selected_alpn(ssl));
   } catch (...) {
     // Unwinding through OpenSSL would leak its objects.
@@ -166,9 +179,12 @@ int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selecte
   return SSL_TLSEXT_ERR_OK;
 }
 
-void configure_client(SSL* ssl, const TlsSessionOptions& options) {
+void configure_client(SSL* ssl, const TlsContext::Credentials& credentials,
+                      const TlsSessionOptions& options) {
   SSL_set_connect_state(ssl);
   if (!options.alpn.empty()) {
+    if (!credentials.node_name.empty() && is_name_pattern(credentials.certificate_info.identity))
+      SSL_set_tlsext_host_name(ssl, credentials.node_name.c_str());
     const std::string protocols = encode_alpn_list(options);
     SIGEDGE_CHECK(SSL_set_alpn_protos(ssl, to_byte_view(protocols).data(), protocols.size()) == 0);
   }
@@ -188,8 +204,10 @@ Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptio
   if (const Result<> result = check_peer_role(*peer, options.peer_roles); !result) {
     return result.error();
   }
-  if (!options.peer_name.empty() && peer->identity != options.peer_name) {
-    return make_error("node name is \"{}\", expected \"{}\"", peer->identity, options.peer_name);
+  if (!options.peer_name.empty()) {
+    if (!matches_node_name(peer->identity, options.peer_name))
+      return make_error("node name is \"{}\", expected \"{}\"", peer->identity, options.peer_name);
+    peer->identity = options.peer_name;
   }
   const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
   for (int index = 1; index < sk_X509_num(chain); ++index) {
@@ -321,7 +339,7 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOption
   if (side == TlsSide::kServer) {
     SSL_set_accept_state(ssl);
   } else {
-    configure_client(ssl, state_->data.options);
+    configure_client(ssl, *state_->data.credentials, state_->data.options);
     ERR_clear_error();
     state_->result = state_->advance_handshake();
   }

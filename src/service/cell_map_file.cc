@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/byte_io.h"
 #include "service/config_reader.h"
 
 namespace sigedge::service {
@@ -86,6 +87,11 @@ std::string format_cell_map(const CellMap& map) {
             format_cell_nodes("gateways", cell.gateways) + format_cell_nodes("stores", cell.stores);
   }
   return text;
+}
+
+std::uint32_t compute_cell_map_digest(const CellMap& map) {
+  const Digest digest = compute_sha256({to_byte_view(format_cell_map(map))});
+  return ByteReader(digest).read_u32();
 }
 
 }  // namespace sigedge::service

@@ -21,4 +21,8 @@ Result<CellMap> read_cell_map_file(const std::string& path, std::string_view loc
 // Returns the file's contents.
 std::string format_cell_map(const CellMap& map);
 
+inline constexpr std::string_view kCellMapDigestMetric = "sigedge_cell_map_digest";
+// It has 32 bits, and does not depend on the local cell.
+std::uint32_t compute_cell_map_digest(const CellMap& map);
+
 }  // namespace sigedge::service

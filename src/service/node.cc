@@ -7,6 +7,7 @@
 #include "net/loop_thread.h"
 #include "net/signal_watcher.h"
 #include "net/socket.h"
+#include "service/cell_map_file.h"
 #include "service/descriptor_guard.h"
 #include "service/key_ring_file.h"
 #include "service/node_credentials.h"
@@ -42,6 +43,8 @@ struct Node::State {
                       });
     if (config.role != net::NodeRole::kStore)
       worker_monitor.emplace(loop, metrics, config.cpu_share);
+    add_sampled_gauge(kCellMapDigestMetric, "Hash of the loaded cell map.",
+                      [this] { return compute_cell_map_digest(*credentials.cell_map); });
     if (credentials.key_ring) {
       add_sampled_gauge("sigedge_active_key_id", "ID of the cluster key that protects new data.",
                         [this] { return credentials.key_ring->get_active_key_id(); });

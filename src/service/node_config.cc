@@ -69,6 +69,7 @@ NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
   config.log_level = read_log_level(root["log_level"]);
   if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_secret_path();
   config.tls = read_tls_files(root["tls"]);
+  config.tls.node_name = config.name;
   config.control = read_control_config(root["control"]);
   if (const ConfigValue cell = root["cell"]; cell.is_present()) {
     config.cell_name = cell["name"].read_name();

@@ -7,6 +7,21 @@
 #include "service/state_directory.h"
 
 namespace sigedge::service {
+namespace {
+
+// The etcd of every cell would admit a certificate that names none.
+Result<> check_certificate_cell(const NodeConfig& config, const net::CertificateInfo& certificate,
+                                std::uint8_t cell_id) {
+  if (certificate.cell_id == cell_id && (certificate.has_cell_uri || config.cell_map_path.empty()))
+    return {};
+  return make_error(
+      "cannot load {}: certificate is for {}, expected cell {} (the URI SAN {})",
+      config.tls.certificate,
+      certificate.has_cell_uri ? fmt::format("cell {}", certificate.cell_id) : "no cell", cell_id,
+      net::make_cell_uri(cell_id));
+}
+
+}  // namespace
 
 Result<> check_node_certificate(const NodeConfig& config, const net::CertificateInfo& certificate) {
   if (certificate.role != config.role) {
@@ -15,7 +30,7 @@ Result<> check_node_certificate(const NodeConfig& config, const net::Certificate
                       certificate.role ? to_string(*certificate.role) : "phone",
                       to_string(config.role), net::make_node_uri(config.role, config.name));
   }
-  if (certificate.identity != config.name) {
+  if (!net::matches_node_name(certificate.identity, config.name)) {
     return make_error("cannot load {}: certificate is for {}, expected {} (the URI SAN {})",
                       config.tls.certificate, certificate.identity, config.name,
                       net::make_node_uri(config.role, config.name));
@@ -32,10 +47,8 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
   const net::CertificateInfo certificate = candidate.get_certificate_info();
   if (Result<> checked = check_node_certificate(config, certificate); !checked) return checked;
   const net::CertificateInfo loaded = current.get_certificate_info();
-  if (certificate.cell_id != loaded.cell_id) {
-    return make_error("cannot load {}: certificate is for cell {}, expected cell {}",
-                      config.tls.certificate, certificate.cell_id, loaded.cell_id);
-  }
+  if (Result<> checked = check_certificate_cell(config, certificate, loaded.cell_id); !checked)
+    return checked;
   // A plan from a backup can repeat a serial number.
   const bool is_unchanged =
       certificate.serial == loaded.serial && certificate.not_after == loaded.not_after;
@@ -60,17 +73,13 @@ Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   if (!tls_context) return tls_context.error();
   const Result<> result = check_node_certificate(config, (*tls_context)->get_certificate_info());
   if (!result) return result.error();
-  if (const Result<> checked = check_state_directory(config); !checked) return checked.error();
+  if (const Result<> usable = check_state_directory(config); !usable) return usable.error();
   const auto cell_map = load_cell_map(config);
   if (!cell_map) return cell_map.error();
-  const int cell_id = static_cast<int>((*cell_map)->get_local_cell().id);
-  if (const int certified_id = (*tls_context)->get_certificate_info().cell_id;
-      certified_id != cell_id) {
-    return make_error(
-        "cannot load {}: certificate is for cell {}, expected cell {} (the URI SAN {})",
-        config.tls.certificate, certified_id, cell_id,
-        net::make_node_uri(config.role, config.name, cell_id));
-  }
+  const Result<> checked =
+      check_certificate_cell(config, (*tls_context)->get_certificate_info(),
+                             static_cast<std::uint8_t>((*cell_map)->get_local_cell().id));
+  if (!checked) return checked.error();
   const auto key_rings = NodeKeyRings::load(config, **cell_map, /*previous=*/{});
   if (!key_rings) return key_rings.error();
   return NodeCredentials{*tls_context, key_rings->merge_rings(), *cell_map, *key_rings};

@@ -80,7 +80,9 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
                               decode_permitted_request(message, requester, connection.peer_name),
                               message.size());
     }
-    (*admin_records_)({connection.peer_name, *connection.role}, alpn, message,
+    const bool is_in_other_cell = connection.role == net::NodeRole::kStore &&
+                                  connection.cell != cell_map_.get_value()->get_local_cell().id;
+    (*admin_records_)({connection.peer_name, *connection.role, {}, is_in_other_cell}, alpn, message,
                       [this, connection_id, server = std::weak_ptr(admin_records_)](Bytes reply) {
                         if (!server.expired()) post_reply(connection_id, std::move(reply));
                       });

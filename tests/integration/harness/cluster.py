@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
@@ -134,6 +135,22 @@ class Cluster:
             node.restart()
         self.wait_until_healthy()
 
+    def reload_nodes(self) -> None:
+        """Send SIGHUP to the running nodes, none of which may be paused, and expect success."""
+        for node in self.nodes.values():
+            if node.role not in ("control", "agent") and node.is_running():
+                count = node.get_metric("sigedge_reloads_total")
+                node.send_signal(signal.SIGHUP)
+                wait_until(lambda: node.get_metric("sigedge_reloads_total") > count, "it reloads")
+                assert node.get_metric("sigedge_last_reload_successful"), node.read_log()[-1000:]
+
+    def set_only_home(self, cell_id: int) -> None:
+        """Give every other cell the weight 0, so that new flows are in `cell_id`."""
+        self.run_admin_command("cell", "set", cell_id, "--weight", 100)
+        for other_id in {node.cell_id for node in self.proxies} - {cell_id}:
+            self.run_admin_command("cell", "set", other_id, "--weight", 0)
+        self.reload_nodes()
+
     def sum_metric(self, role: str, name: str, /, **labels: str) -> float:
         """Sum a metric over the running nodes of `role`, none of which may be paused."""
         return sum(
@@ -164,6 +181,14 @@ class Cluster:
         for key, path in (("certificate", certificate_path), ("key", key_path)):
             text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{path}"', text)
         config_path.write_text(text)
+        return config_path
+
+    def write_cell_agent_config(self, cell_id: int, identity: str) -> Path:
+        """Write a copy of agent.toml for `identity` that lists only one cell's proxies."""
+        config_path = self.write_agent_config(*self.issue_phone_credential(identity))
+        addresses = [str(proxy.address) for proxy in self.get_cell_nodes(cell_id, "proxy")]
+        line = f"proxies = {json.dumps(addresses)}"
+        config_path.write_text(re.sub(r"(?m)^proxies = .*$", line, config_path.read_text()))
         return config_path
 
     def write_token_agent_config(self, token_path: Path) -> Path:

@@ -1,0 +1,40 @@
+#include "cluster/record_distribution.h"
+
+#include <mutex>
+
+#include "cluster/cell_tasks.h"
+
+namespace sigedge::cluster {
+
+void fetch_records(const Plan& plan) {
+  run_in_cells(plan, [](const Plan& cell_plan) {
+    Result<AdminConnection> admin = open_admin_connection(cell_plan);
+    return admin && admin->control.read_records() && admin->control.adopt_changes({});
+  });
+}
+
+CellConfirmations distribute_records(const Plan& plan, const RecordChange& change,
+                                     const ConfirmationOptions& options) {
+  std::mutex mutex;
+  bool is_written = false;
+  // The plan's durable copy carries the change from one connection to the others.
+  const auto obtain_change = [&](AdminConnection& admin) -> Result<> {
+    const std::lock_guard lock(mutex);
+    if (is_written) return admin.control.adopt_changes(change.revocations);
+    Result<> result = change.write_change(admin);
+    is_written = static_cast<bool>(result);
+    return result;
+  };
+  return run_in_cells(plan, [&](const Plan& cell_plan) -> Result<Confirmation> {
+    Result<AdminConnection> admin = open_admin_connection(cell_plan);
+    Result<> result = admin ? admin->control.read_records(change.needs_store) : admin.error();
+    if (result) result = obtain_change(*admin);
+    if (!result) return result.error();
+    Result<Confirmation> confirmation = wait_for_confirmation(cell_plan, *admin, options);
+    if (!confirmation) return confirmation;
+    result = change.finish_cell(cell_plan, *admin, *confirmation);
+    return result ? confirmation : result.error();
+  });
+}
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,121 @@
+"""`sigedge cell` on running nodes."""
+
+import re
+import signal
+import tomllib
+
+import pytest
+
+from harness.processes import SIGEDGE, run_sigedge
+from harness.releases import RELEASED_SIGEDGE, require_release
+from harness.takeover import find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+from test_cells import read_cell_map, read_status
+
+REVOKED_IDENTITY = "sip:mallory@sigedge.test"
+
+
+def count_handshakes(agent):
+    return agent.get_metric("sigedge_agent_handshakes_total", result="established")
+
+
+def assert_refused(cluster, message, *arguments):
+    assert message in cluster.run_admin_command("cell", *arguments, expected_status=1).stderr
+
+
+def restart_from_plan(cluster, node):
+    """Drain the node, and start it as a service manager does."""
+    node.command = [str(SIGEDGE), "cluster", "exec", node.name, "--dir", str(cluster.directory)]
+    node.send_signal(signal.SIGTERM)
+    node.wait_for_exit()
+    node.restart()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize(
+    "executable",
+    [SIGEDGE, pytest.param(RELEASED_SIGEDGE, marks=require_release())],
+    ids=["current", "released"],
+)
+def test_running_cluster_becomes_cell_0_without_a_handshake(start_cluster, executable):
+    cluster = start_cluster(executable=executable, gateways=2, keepalive_interval_s=1)
+    agent = cluster.start_agent()
+    cluster.run_admin_command("flow", "revoke", REVOKED_IDENTITY)
+    cluster.executable = SIGEDGE
+    with RegisteredPhone(cluster, agent) as phone:
+        cluster.run_admin_command("cell", "init", "west-a", "--region", "west")
+        for node in cluster.gateways:
+            restart_from_plan(cluster, node)
+            phone.exchange_messages()
+        with phone.run_traffic():
+            assert_refused(cluster, "store:0 has no cell map", "add", "east-a", "--region", "east")
+            for node in cluster.stores + cluster.proxies:
+                restart_from_plan(cluster, node)
+            assert_refused(cluster, "control:0 would admit", "add", "east-a", "--region", "east")
+            restart_from_plan(cluster, cluster.nodes["control:0"])
+    assert count_handshakes(agent) == 1
+    assert [(cell["name"], cell["ready_nodes"]) for cell in read_status(cluster)["cells"]] == [
+        ("west-a", 9)
+    ]
+
+
+def test_cell_is_added_takes_over_and_the_old_one_is_removed(start_cluster):
+    cluster = start_cluster(regions=1, proxies=2, keepalive_interval_s=1)
+    agent = cluster.start_agent()
+    cluster.run_admin_command("flow", "revoke", REVOKED_IDENTITY)
+    for proxy in cluster.proxies:
+        proxy.config_path.write_text('log_level = "debug"\n' + proxy.config_path.read_text())
+
+    cluster.run_admin_command("cell", "add", "east-a", "--region", "east", "--partner", "cell-0")
+    cluster.load_nodes()
+    assert 'log_level = "debug"' in cluster.nodes["proxy:2"].config_path.read_text()
+    assert len({proxy.get_metric("sigedge_admin_records_digest") for proxy in cluster.proxies}) == 1
+    cluster.run_admin_command("cell", "set", "cell-0", "--partner", "east-a")
+    wait_until(lambda: not cluster.list_warnings(), "each cell has the map, and its partner copies")
+
+    assert_refused(cluster, "it is the partner of east-a", "remove", "cell-0")
+    cluster.run_admin_command("cell", "set", "east-a", "--partner", "none")
+    assert_refused(cluster, "its weight is 100", "remove", "cell-0")
+    assert_refused(cluster, "it is running", "remove", "cell-0", "--lost")
+    assert_refused(cluster, "expected a new name", "add", "east-a", "--region", "east")
+    cluster.run_admin_command("cell", "drain", "cell-0", "--no-wait")
+    assert_refused(cluster, "every cell has weight 0", "drain", "east-a")
+    cluster.run_admin_command("cell", "drain", "cell-0")
+    assert find_serving_proxy(cluster, agent).cell_id == 1
+    cluster.run_admin_command("cell", "remove", "cell-0")
+    for node in cluster.get_cell_nodes(0):
+        node.wait_for_exit()
+
+    assert [cell["name"] for cell in read_cell_map(cluster)] == ["east-a"]
+    cluster.wait_until_healthy()
+    cluster.start_agent()
+    config_path = cluster.write_cell_agent_config(1, REVOKED_IDENTITY)
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+    cluster.run_admin_command("flow", "restore", REVOKED_IDENTITY)
+    cluster.start_agent(config_path=config_path)
+
+
+def test_added_cell_brings_its_hosts_and_core_nodes(tmp_path):
+    """No node runs, and nothing listens at these ports."""
+
+    def run_plan_command(*arguments, expected_status=0):
+        return run_sigedge(*arguments, "--dir", tmp_path, expected_status=expected_status)
+
+    run_plan_command("cluster", "plan", "--hosts", "west0=127.0.0.2", "--core", "127.0.0.4:5060")
+    add_command = ["cell", "add", "east-a", "--region", "east", "--no-wait"]
+    assert "cell init" in run_plan_command(*add_command, expected_status=1).stderr
+    for _ in range(2):
+        run_plan_command("cell", "init", "west-a", "--region", "west")
+    assert "--hosts is missing" in run_plan_command(*add_command, expected_status=1).stderr
+    run_plan_command(*add_command, "--hosts", "east0=127.0.0.3", "--core", "127.0.0.5:5060")
+
+    cells = tomllib.loads((tmp_path / "cells.toml").read_text())["cell"]
+    assert [(cell["name"], cell["weight"]) for cell in cells] == [("west-a", 100), ("east-a", 0)]
+    for index, (gateway_ip, peer_ip) in enumerate([(2, 5), (3, 4)]):
+        text = (tmp_path / f"kamailio/core-{index}/dispatcher.list").read_text()
+        assert set(re.findall(r"(?m)^(\d) sip:127.0.0.(\d)", text)) == {
+            ("1", str(gateway_ip)), ("2", str(gateway_ip)), ("3", str(peer_ip)),
+        }
+    for name in ("proxy-0", "proxy-3", "gateway-0", "gateway-3", "store-3"):
+        run_sigedge(name.split("-")[0], "--config", tmp_path / f"config/{name}.toml", "--check")
