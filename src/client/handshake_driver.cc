@@ -26,6 +26,7 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
     attempt.delay += delay_count * access_.get_one_way_delay(attempt.address);
   race_.emplace(started_at_, attempts);
   streams_.resize(attempts.size());
+  set_waiting(true);
   open_due_streams();
 }
 
@@ -50,7 +51,6 @@ void HandshakeDriver::open_due_streams() {
                               .source_ip = access_.source_ip,
                               .delays_acknowledgements = true});
     if (streams_.size() == 1) streams_[0]->write(handshake_.take_output());
-    set_waiting(true);
   }
   race_timer_.start_at(race_->get_next_deadline());
 }
@@ -68,6 +68,7 @@ void HandshakeDriver::handle_data(ByteView data) {
   if (std::optional<HandshakeResult> result = handshake_.handle_input(data))
     return finish_handshake(*std::move(result));
   timeout_timer_.start_at(started_at_ + handshake_.get_timeout());
+  set_waiting(false);
   if (!delayed_step_) delay_step(2, [this] { send_output(); });
 }
 
@@ -93,13 +94,14 @@ void HandshakeDriver::finish_handshake(HandshakeResult result) {
     failure.attempt_index = winner_index_;
     result = std::move(failure);
   }
-  // The callback may destroy this driver.
-  delay_step(
-      1, [on_result = std::move(on_result_), result = std::move(result)] { on_result(result); });
+  set_waiting(!result && !result.error().homes.empty());
+  delay_step(1, [this, on_result = std::move(on_result_), result = std::move(result)] {
+    set_waiting(false);
+    on_result(result);  // It may destroy this driver.
+  });
 }
 
 void HandshakeDriver::delay_step(int delay_count, net::Task step) {
-  set_waiting(false);
   const Duration delay = delay_count * access_.get_one_way_delay(get_proxy_address());
   if (delay == 0s) return step();
   delayed_step_ = std::move(step);

@@ -15,7 +15,8 @@ struct EmulatedAccess {
       [](const SocketAddress&) { return Duration(); };
   bool has_connected =
       false;  // The delays of the SYN, its answer and the first flight have passed.
-  // Optional. Invoked whenever the handshake starts or stops waiting for the proxy.
+  // Optional. Invoked whenever the handshake starts or stops waiting for a proxy. The delays before
+  // its first flight and after a redirect count as that, because no proxy has admitted it yet.
   std::function<void(bool waits_for_proxy)> on_wait_change;
 };
 

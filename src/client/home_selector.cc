@@ -101,8 +101,8 @@ void HomeSelector::add_other_attempts(const HomeList& homes, RegionId omitted_id
 
 HomeList HomeSelector::list_homes() const {
   HomeList homes = homes_;
-  std::ranges::stable_partition(homes,
-                                [&](const Home& home) { return home.region_id == region_id_; });
+  std::stable_partition(homes.begin(), homes.end(),
+                        [&](const Home& home) { return home.region_id == region_id_; });
   return homes;
 }
 

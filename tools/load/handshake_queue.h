@@ -24,7 +24,7 @@ class HandshakeQueue {
   void start_waiting_jobs();
 
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
-  // Counts the jobs that wait for a descriptor, a thread or a proxy, and not for an emulated delay.
+  // Counts the jobs that wait for a descriptor, a thread or a proxy; see EmulatedAccess.
   [[nodiscard]] std::size_t get_active_count() const {
     return waiting_jobs_.size() + active_count_;
   }
