@@ -15,7 +15,7 @@ from pathlib import Path
 
 DEFAULT_EXECUTABLE = Path(__file__).resolve().parents[2] / "build/release/bin/sigedge-load"
 KEEPALIVES_PER_MESSAGE = 12
-PHONES_PER_WORKER = 8000
+PHONES_PER_WORKER = 25_000
 WARM_UP_S = 2
 DURATION_S = 6
 
@@ -30,7 +30,7 @@ def format_scenario(worker_count: int, keepalives_per_s: int) -> str:
         routes_per_phone = 1
         proxy_workers = {worker_count}
         gateway_workers = {(worker_count + 1) // 2}
-        handshake_threads = 4
+        handshake_threads = 6
         [phones]
         count = {phone_count}
         keepalive_interval_s = {phone_count / keepalives_per_s}
@@ -48,11 +48,12 @@ def format_scenario(worker_count: int, keepalives_per_s: int) -> str:
 def measure_load(executable: Path, worker_count: int, keepalives_per_s: int) -> bool:
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "load.toml").write_text(format_scenario(worker_count, keepalives_per_s))
-        subprocess.run(["timeout", "40", executable, "run", "load.toml", "--report=report.json",
-                        "--dir=cluster"], cwd=directory, capture_output=True, check=False)
+        result = subprocess.run(
+            ["timeout", "60", executable, "run", "load.toml", "--report=report.json", "--dir=edge"],
+            cwd=directory, capture_output=True, text=True, check=False)
         report_path = Path(directory, "report.json")
         if not report_path.exists():
-            print(f"{worker_count} x {keepalives_per_s // worker_count}: phones did not connect")
+            print(f"{worker_count} x {keepalives_per_s // worker_count}: {result.stderr[-120:]}")
             return False
         report = json.loads(report_path.read_text())
     points = [point["proxy"] for point in report["time_series"][WARM_UP_S:DURATION_S]]
