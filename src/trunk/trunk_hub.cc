@@ -1,5 +1,7 @@
 #include "trunk/trunk_hub.h"
 
+#include <cmath>
+
 #include "net/buffer.h"
 #include "service/log.h"
 #include "trunk/write_interval.h"
@@ -26,10 +28,11 @@ net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> 
           .uses_reno = true};
 }
 
-TrunkHub::TrunkHub(net::EventLoop& loop, const HubOptions& options,
+TrunkHub::TrunkHub(net::EventLoop& loop, const HubOptions& options, HubTotals& totals,
                    service::MetricsRegistry& metrics)
     : loop_(loop),
       options_(options),
+      totals_(totals),
       workers_(options.worker_count),
       expired_frames_(metrics.add_counter(
           "sigedge_trunk_expired_frames_total",
@@ -171,9 +174,9 @@ void TrunkHub::write_connections() {
     }
   }
   congestion_timer_.start_at(next_write_at);
-  // A timer expires up to one batch late.
+  // A timer expires up to one batch late, so the batches themselves keep a similar interval.
   const Duration delay = write_interval_ - loop_.get_batch_interval();
-  if (!has_output || delay <= 0s) return;
+  if (!has_output || delay <= loop_.get_batch_interval() / 2) return;
   is_write_scheduled_ = true;
   write_timer_.start_at(now + delay);
 }
@@ -210,11 +213,14 @@ net::SegmentCounts TrunkHub::measure_link(MonotonicTime now, Connection& connect
 void TrunkHub::sample_connections() {
   const MonotonicTime now = net::read_monotonic_time();
   const double elapsed_s = std::max(now - std::exchange(sampled_at_, now), kSampleInterval) / 1.0s;
-  // The other hubs are taken to have the same load.
-  const auto message_count =
-      static_cast<double>(std::exchange(message_count_, 0) * options_.hub_count);
-  const Duration own_interval = compute_write_interval(connections_.size() * options_.hub_count,
-                                                       message_count / 2 / elapsed_s);
+  const std::int64_t connection_count = std::ssize(connections_);
+  const std::int64_t messages_per_s =
+      std::llround(static_cast<double>(std::exchange(message_count_, 0)) / 2 / elapsed_s);
+  totals_.connection_count +=
+      connection_count - own_totals_.connection_count.exchange(connection_count);
+  totals_.messages_per_s += messages_per_s - own_totals_.messages_per_s.exchange(messages_per_s);
+  const Duration own_interval =
+      compute_write_interval(totals_.connection_count, static_cast<double>(totals_.messages_per_s));
   write_interval_ = own_interval;
   std::vector<ConnectionSample> samples;
   for (auto& [id, connection] : connections_) {

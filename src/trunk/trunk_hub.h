@@ -15,6 +15,12 @@ namespace sigedge::trunk {
 net::ChannelOptions make_channel_options(std::shared_ptr<const net::TlsContext> tls_context,
                                          std::vector<net::NodeRole> peer_roles);
 
+// The sum of the latest samples of a process's hubs.
+struct HubTotals {
+  std::atomic<std::int64_t> connection_count = 0;
+  std::atomic<std::int64_t> messages_per_s = 0;  // The mean of the two directions.
+};
+
 struct HubOptions {
   std::size_t hub_index = 0;
   std::size_t hub_count = 1;
@@ -32,7 +38,8 @@ class TrunkHub {
     net::SegmentCounts counts;
   };
 
-  TrunkHub(net::EventLoop& loop, const HubOptions& options, service::MetricsRegistry& metrics);
+  TrunkHub(net::EventLoop& loop, const HubOptions& options, HubTotals& totals,
+           service::MetricsRegistry& metrics);
 
   // These are thread-safe.
   [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
@@ -96,6 +103,8 @@ class TrunkHub {
 
   net::EventLoop& loop_;
   const HubOptions options_;
+  HubTotals& totals_;
+  HubTotals own_totals_;                        // Its part of `totals_`.
   std::optional<Duration> min_batch_interval_;  // The one that `loop_` had.
   std::vector<Worker> workers_;
   service::Counter& expired_frames_;

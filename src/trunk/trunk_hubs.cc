@@ -9,7 +9,7 @@ TrunkHubs::TrunkHubs(std::size_t hub_count, std::size_t worker_count,
     if (worker_count > 1)
       threads_.emplace_back(fmt::format("trunks-{}", index)).enable_monitoring();
     hubs_.emplace_back(threads_.empty() ? first_worker_loop : threads_.back().get_loop(),
-                       HubOptions{index, hub_count, worker_count, tick_origin_}, metrics);
+                       HubOptions{index, hub_count, worker_count, tick_origin_}, totals_, metrics);
   }
 }
 

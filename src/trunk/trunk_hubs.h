@@ -29,6 +29,7 @@ class TrunkHubs {
 
  private:
   const MonotonicTime tick_origin_ = net::read_monotonic_time();
+  HubTotals totals_;
   std::deque<net::LoopThread> threads_;
   std::deque<TrunkHub> hubs_;
   std::optional<net::LoopGroup> loop_group_;
