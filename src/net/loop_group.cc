@@ -1,5 +1,7 @@
 #include "net/loop_group.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <numeric>
 #include <set>
@@ -17,6 +19,8 @@ constexpr double kMaxUtilization = 0.85;
 constexpr Duration kUtilizationWindow = 100ms;
 constexpr Duration kMaxBatchTime = 2ms;
 constexpr Duration kMaxBacklogTime = 4ms;
+// Timers yield to input after the batch interval, but have at least this long.
+constexpr Duration kMinPollInterval = 500us;
 // For example from a socket's reader to a worker, and back to the writer.
 constexpr int kMaxHandOverCount = 3;
 
@@ -36,6 +40,97 @@ std::vector<std::size_t> pack_loops(std::span<const double> utilizations) {
   }
   return thread_indexes;
 }
+
+// Runs the members of one thread, in batches.
+class LoopGroup::Runner {
+ public:
+  explicit Runner(const std::vector<Member*>& members) : members_(members) {
+    for (const Member* member : members) {
+      descriptors_.push_back({member->loop->get_descriptor(), POLLIN});
+    }
+  }
+  Runner(const Runner&) = delete;
+  Runner& operator=(const Runner&) = delete;
+  ~Runner() { set_polled(false); }
+
+  // Waits for work, and runs it. Input passes through all loops before timers can delay it.
+  void run_batch() {
+    const MonotonicTime polled_at = read_monotonic_time();
+    if (!expects_work_) set_polled(false);
+    while (poll(descriptors_.data(), descriptors_.size(), expects_work_ ? 0 : -1) < 0) {
+    }
+    if (!expects_work_) set_polled(true);
+    start_time_ = now_ = read_monotonic_time();
+    has_backlog_ = false;
+    for (std::size_t index = members_.size(); index-- > 0;) {
+      if (descriptors_[index].revents != 0) run_member(index, kNoTimers, /*is_readable=*/true);
+    }
+    run_tasks();
+    run_timers(polled_at);
+    run_tasks();
+  }
+
+  void wait_for_next_batch() {
+    const MonotonicTime previous_batch_time = batch_time_;
+    batch_interval_ = {};
+    for (const Member* member : members_) {
+      batch_interval_ = std::max(batch_interval_, member->loop->get_batch_interval());
+      if (member->loop->get_batch_time() >= start_time_) batch_time_ = start_time_;
+    }
+    expects_work_ =
+        has_backlog_ || sleep_until_next_batch(previous_batch_time, batch_time_, batch_interval_);
+  }
+
+  // These describe the latest batch.
+  [[nodiscard]] MonotonicTime get_end_time() const { return now_; }
+  [[nodiscard]] Duration get_duration() const { return now_ - start_time_; }
+  [[nodiscard]] bool is_late() const {
+    return has_backlog_ || get_duration() > std::max(kMaxBatchTime, batch_interval_);
+  }
+
+ private:
+  static constexpr MonotonicTime kNoTimers = MonotonicTime::min();
+
+  void set_polled(bool is_polled) {
+    for (const Member* member : members_) member->loop->set_polled(is_polled);
+  }
+
+  void run_tasks() {
+    for (int round = 0; round < kMaxHandOverCount; ++round) {
+      for (std::size_t index = 0; index < members_.size(); ++index) {
+        if (members_[index]->loop->has_due_work(kNoTimers)) run_member(index, kNoTimers);
+      }
+    }
+  }
+
+  // Members take turns, so each batch runs the timers of at least one.
+  void run_timers(MonotonicTime polled_at) {
+    for (std::size_t count = 0; count < members_.size(); ++count) {
+      timer_index_ = (timer_index_ + 1) % members_.size();
+      if (!members_[timer_index_]->loop->has_due_work(polled_at)) continue;
+      run_member(timer_index_, polled_at);
+      if (get_duration() > std::max(kMinPollInterval, batch_interval_)) return;
+    }
+  }
+
+  void run_member(std::size_t index, MonotonicTime timer_time, bool is_readable = false) {
+    Member& member = *members_[index];
+    member.loop->run_polled(timer_time, is_readable);
+    const MonotonicTime start_time = std::exchange(now_, read_monotonic_time());
+    member.busy_time_us.fetch_add((now_ - start_time) / 1us, std::memory_order_relaxed);
+    has_backlog_ |= member.loop->has_backlog();
+  }
+
+  const std::vector<Member*>& members_;
+  std::vector<pollfd> descriptors_;
+  std::size_t timer_index_ = 0;
+  Duration batch_interval_{};
+  MonotonicTime batch_time_;  // The start of the latest batch with a descriptor event.
+  MonotonicTime start_time_;
+  MonotonicTime now_;
+  bool has_backlog_ = false;
+  bool expects_work_ = false;
+};
 
 LoopGroup::LoopGroup(const std::vector<LoopThread*>& threads)
     : members_(threads.size()), running_count_(threads.size()) {
@@ -80,71 +175,26 @@ void LoopGroup::run_thread(std::size_t thread_index) {
 }
 
 void LoopGroup::run_members(const std::vector<Member*>& members, std::uint64_t assignment_number) {
-  std::vector<pollfd> descriptors;
-  descriptors.reserve(members.size());
-  for (const Member* member : members)
-    descriptors.push_back({member->loop->get_descriptor(), POLLIN});
-  const auto set_polled = [&](bool is_polled) {
-    for (const Member* member : members) member->loop->set_polled(is_polled);
-  };
+  Runner runner(members);
   MonotonicTime window_start_time = read_monotonic_time();
   Duration window_busy_time{};
-  MonotonicTime batch_time;
   MonotonicTime backlog_start_time = kNoDeadline;
-  bool expects_work = false;
   while (assignment_number_ == assignment_number) {
-    const MonotonicTime polled_at = read_monotonic_time();
-    if (!expects_work) set_polled(false);
-    if (poll(descriptors.data(), descriptors.size(), expects_work ? 0 : -1) < 0) continue;
-    if (!expects_work) set_polled(true);
-    const MonotonicTime start_time = read_monotonic_time();
-    MonotonicTime now = start_time;
-    // Timers go last, so that input has passed through all loops before periodic work delays it.
-    bool has_backlog = run_batch(members, descriptors, MonotonicTime::min(), now);
-    has_backlog |= run_batch(members, {}, polled_at, now);
-
-    const bool is_late = has_backlog || now - start_time > kMaxBatchTime;
-    backlog_start_time = is_late ? std::min(backlog_start_time, now) : kNoDeadline;
-    window_busy_time += now - start_time;
+    runner.run_batch();
+    const MonotonicTime now = runner.get_end_time();
+    backlog_start_time = runner.is_late() ? std::min(backlog_start_time, now) : kNoDeadline;
+    window_busy_time += runner.get_duration();
     if (members.size() > 1 && (now - kMaxBacklogTime > backlog_start_time ||
                                window_busy_time > kMaxUtilization * kUtilizationWindow)) {
-      split_members(members, assignment_number);
-      break;
+      return split_members(members, assignment_number);
     }
     if (now - window_start_time >= kUtilizationWindow) {
       window_start_time = now;
       window_busy_time = {};
     }
     if (now - packed_at_.load() >= kPackInterval) pack_members(now);
-
-    Duration batch_interval{};
-    const MonotonicTime previous_batch_time = batch_time;
-    for (const Member* member : members) {
-      batch_interval = std::max(batch_interval, member->loop->get_batch_interval());
-      if (member->loop->get_batch_time() >= start_time) batch_time = start_time;
-    }
-    expects_work =
-        has_backlog || sleep_until_next_batch(previous_batch_time, batch_time, batch_interval);
+    runner.wait_for_next_batch();
   }
-  set_polled(false);
-}
-
-bool LoopGroup::run_batch(const std::vector<Member*>& members, std::span<const pollfd> descriptors,
-                          MonotonicTime timer_time, MonotonicTime& now) {
-  bool has_backlog = false;
-  for (int round = 0; round <= kMaxHandOverCount; ++round) {
-    for (std::size_t index = members.size(); index-- > 0;) {
-      Member& member = *members[index];
-      const bool is_readable =
-          round == 0 && !descriptors.empty() && descriptors[index].revents != 0;
-      if (!is_readable && !member.loop->has_due_work(timer_time)) continue;
-      member.loop->run_polled(timer_time, is_readable);
-      const MonotonicTime start_time = std::exchange(now, read_monotonic_time());
-      member.busy_time_us.fetch_add((now - start_time) / 1us, std::memory_order_relaxed);
-      has_backlog |= member.loop->has_backlog();
-    }
-  }
-  return has_backlog;
 }
 
 void LoopGroup::pack_members(MonotonicTime now) {

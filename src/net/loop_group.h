@@ -1,7 +1,5 @@
 #pragma once
 
-#include <poll.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -36,13 +34,11 @@ class LoopGroup {
     bool is_taken = false;                        // By a thread.
   };
 
+  class Runner;
+
   void run_thread(std::size_t thread_index);
   // Returns once `assignment_number_` differs from `assignment_number`.
   void run_members(const std::vector<Member*>& members, std::uint64_t assignment_number);
-  // Runs each member that has input, tasks or a timer that has expired by `timer_time`, and sets
-  // `now` to the end. `descriptors` may be empty. Returns whether a member has left work.
-  static bool run_batch(const std::vector<Member*>& members, std::span<const pollfd> descriptors,
-                        MonotonicTime timer_time, MonotonicTime& now);
   void pack_members(MonotonicTime now);
   // Gives the second half of `members` to another thread, unless the assignment has changed.
   void split_members(const std::vector<Member*>& members, std::uint64_t assignment_number);
