@@ -4,6 +4,8 @@ import contextlib
 import os
 import re
 import signal
+import socket
+import ssl
 import time
 import tomllib
 
@@ -12,9 +14,10 @@ import pytest
 from harness.kamailio_network import (
     KamailioNetwork, answer_call, cancel_call, end_call, start_call,
 )
+from harness.listener_client import ListenerClient, make_tls_context
 from harness.network_namespace import drop_tcp_ports
 from harness.ports import Address
-from harness.processes import list_process_ids, pause_processes
+from harness.processes import list_process_ids, pause_processes, run_sigedge
 from harness.pushed_app import PUSH_PARAMETERS, receive_push
 from harness.sip_dialog import ANONYMOUS_ADDRESS
 from harness.sip_message import SipMessage
@@ -24,15 +27,14 @@ KEEPALIVE_INTERVAL_S = 1
 TAKEOVER_TIMEOUT_S = 5
 
 
-def start_network(start_cluster, ports, **flags):
-    return KamailioNetwork(
-        start_cluster, ports, 3, regions=3, keepalive_interval_s=KEEPALIVE_INTERVAL_S, **flags
-    )
+def start_network(start_cluster, ports, region_count, **flags):
+    flags |= {"regions": region_count, "keepalive_interval_s": KEEPALIVE_INTERVAL_S}
+    return KamailioNetwork(start_cluster, ports, region_count, **flags)
 
 
 @pytest.fixture(scope="module")
 def network(start_module_cluster, module_ports):
-    with start_network(start_module_cluster, module_ports) as started_network:
+    with start_network(start_module_cluster, module_ports, 3, listeners=1, listener_workers=1) as started_network:
         yield started_network
 
 
@@ -77,12 +79,9 @@ def count_handshakes(phone):
     return phone.agent.get_metric("sigedge_agent_handshakes_total", result="established")
 
 
-def wait_for_cell(network, phone, cell_id):
-    addresses = [str(proxy.address) for proxy in network.cluster.get_cell_nodes(cell_id, "proxy")]
-    wait_until(
-        lambda: re.findall(r" proxy=(\S+)", phone.agent.read_log())[-1] in addresses,
-        f"{phone.uri} uses a proxy of cell {cell_id}",
-    )
+def find_cell_id(network, phone):
+    address = re.findall(r" proxy=(\S+)", phone.agent.read_log())[-1]
+    return next(node.cell_id for node in network.cluster.proxies if str(node.address) == address)
 
 
 def wait_for_copies(network):
@@ -120,11 +119,26 @@ def kill_region(network, index):
         network.cores[index] = network.start_core(index)
 
 
+def list_link_addresses(network):
+    cells = tomllib.loads((network.cluster.directory / "cells.toml").read_text())["cell"]
+    return [Address.parse(node["addresses"][0]) for cell in cells for node in cell["gateways"]]
+
+
+def receives_link_status(network, credential_prefix):
+    """Connect to a gateway of cell 0."""
+    context = make_tls_context(network.cluster, (f"{credential_prefix}.crt", f"{credential_prefix}.key"))
+    context.check_hostname = False
+    context.set_alpn_protocols(["sigedge-cell/1"])
+    connection = socket.create_connection(list_link_addresses(network)[0], timeout=30)
+    with connection, contextlib.suppress(ssl.SSLError, ConnectionError):
+        with context.wrap_socket(connection) as link, link.makefile("rb") as records:
+            return records.read(9)[8:] == b"\x02"  # After an empty record, and a length.
+    return False
+
+
 @contextlib.contextmanager
 def cut_cell_links(network):
-    cells = tomllib.loads((network.cluster.directory / "cells.toml").read_text())["cell"]
-    gateways = [gateway for cell in cells for gateway in cell["gateways"]]
-    with drop_tcp_ports(Address.parse(gateway["addresses"][0]).port for gateway in gateways):
+    with drop_tcp_ports(address.port for address in list_link_addresses(network)):
         yield
     wait_for_links(network)
 
@@ -134,6 +148,18 @@ def test_core_node_lists_only_its_own_gateways(network):
         text = (core.directory / "dispatcher.list").read_text()
         listed = [gateway for gateway in network.cluster.gateways if f":{gateway.address};" in text]
         assert listed == network.cluster.get_cell_nodes(index, "gateway")
+
+
+def test_only_a_gateway_of_another_listed_cell_gets_a_link(network, tmp_path):
+    credentials = network.cluster.credential_directory
+    run_sigedge(
+        "cert", "node", "gateway:99", "--cell", 9, "--host", "127.0.0.1",
+        "--authority", credentials / "node-ca", "--out", tmp_path / "unlisted",
+    )
+    assert receives_link_status(network, credentials / "gateway-2")
+    assert not receives_link_status(network, tmp_path / "unlisted")
+    for name in ("gateway-1", "proxy-0", "proxy-3", "store-3", "listener-1", "admin", "phone"):
+        assert not receives_link_status(network, credentials / name), name
 
 
 def test_calls_between_all_regions_stay_on_the_callers_core_node(network, start_phone):
@@ -168,6 +194,16 @@ def test_anonymous_call_between_regions(network, start_phone):
     assert caller.uri not in str(received_invite)
     assert callee.receive_message(like=received_invite).start_line.startswith("ACK ")
     end_call_as_callee(caller, callee, received_invite, answer)
+
+
+def test_listeners_client_is_reached_from_another_region(network, start_phone):
+    cluster, sender = network.cluster, start_phone(region=0)
+    context = make_tls_context(cluster, cluster.issue_phone_credential("sip:desk@sigedge.test"))
+    with ListenerClient(context, "desk").connect(*cluster.get_cell_nodes(2, "listener")) as client:
+        client.register_contact()
+        request = sender.send_request("MESSAGE", client.uri)
+        client.send_message(client.receive_final_message(request).make_response(200))
+        assert sender.receive_response(request).status_code == 200
 
 
 def test_pushed_app_in_another_region_rings_when_it_wakes(network, start_phone):
@@ -210,7 +246,27 @@ def test_calls_and_registrations_outlast_a_region(network, start_phone, fail_reg
     home_phone = start_phone(region=0)
     make_call(home_phone, callee)
     for phone in (caller, callee, idle_phone):
-        wait_for_cell(network, phone, 0)
+        wait_until(lambda: find_cell_id(network, phone) == 0, f"{phone.uri} has returned")
     end_call_as_callee(caller, callee, *guest_call)
     make_call(remote_phone, idle_phone)
     assert [count_handshakes(phone) for phone in phones] == [1] * len(phones)
+
+
+def test_draining_a_cell_and_then_its_region_ends_no_call(start_cluster, ports):
+    """The first drain moves the callee within region 0, and the second to region 1."""
+    flags = {"cells_per_region": 2, "proxies": 2}
+    with start_network(start_cluster, ports, 2, **flags) as network:
+        with network.open_phone_factory(ports) as start_phone:
+            caller, callee = start_phone(region=1), start_phone(region=0)
+            calls = [establish_call(caller, callee) for _ in range(3)]
+            ringing_call = start_call(caller, callee)
+            first_cell_id = find_cell_id(network, callee)
+            for cell_id in (first_cell_id, 2 - first_cell_id):
+                network.cluster.run_admin_command("cell", "drain", f"cell-{cell_id}")
+                assert find_cell_id(network, callee) != cell_id
+                for node in network.cluster.get_cell_nodes(cell_id):
+                    node.kill()
+                make_call(caller, callee)
+                end_call(caller, callee, calls.pop()[1])
+            end_call_as_callee(caller, callee, *calls.pop())
+            end_call(caller, callee, answer_call(caller, callee, *ringing_call))
