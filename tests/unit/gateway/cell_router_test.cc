@@ -1,3 +1,5 @@
+#include <random>
+
 #include "unit/gateway/cell_deployment.h"
 
 namespace sigedge::gateway {
@@ -392,6 +394,44 @@ TEST_F(CellRouterTest, ServesOnlyListedCells) {
   advance_time(3s);
   send_request("MESSAGE", 4, 0);
   EXPECT_THAT(list_phone_input(), ElementsAre("MESSAGE in 0"));
+}
+
+TEST_F(CellRouterTest, GivesEachRequestOneTrueOutcomeUnderRandomFaults) {
+  start_cells(6);
+  std::mt19937 generator(1);
+  constexpr std::uint32_t kRequestCount = 300;
+  for (std::uint32_t count = 0; count < kRequestCount; ++count) {
+    // The core uses only gateway 0, which is never paused.
+    if (generator() % 3 == 0) gateways_[1 + generator() % 11].is_paused = generator() % 2 == 0;
+    if (generator() % 3 == 0) {
+      phones_[generator() % 6] = static_cast<Phone>(generator() % 2 * (generator() % 5));
+    }
+    if (generator() % 20 == 0) {
+      cells_[generator() % 3].weight = generator() % 2 * 100;
+      reload_cell_map();
+    }
+    send_request(generator() % 2 == 0 ? "INVITE" : "MESSAGE", 0, generator() % 7,
+                 1ms * static_cast<int>(generator() % 800));
+  }
+  for (Gateway& gateway : gateways_) gateway.is_paused = false;
+  advance_time(70s);
+
+  std::set<std::uint32_t> delivered_numbers;
+  for (const Received& received : phone_input_) {
+    delivered_numbers.insert(sip::parse_message(received.text).cseq_number);
+  }
+  std::set<std::uint32_t> refused_numbers;
+  for (const Received& received : core_input_) {
+    const sip::Message response = sip::parse_message(received.text);
+    if (response.status_code == 100) continue;
+    EXPECT_TRUE(refused_numbers.insert(response.cseq_number).second) << received.text;
+    EXPECT_TRUE(response.find_header("Sigedge-Reason")->value == "timeout" ||
+                !delivered_numbers.contains(response.cseq_number))
+        << received.text;
+  }
+  delivered_numbers.merge(refused_numbers);
+  EXPECT_EQ(delivered_numbers.size(), kRequestCount);
+  EXPECT_EQ(count_links(), 2 * gateways_.size());
 }
 
 TEST(CellMessagesTest, KeepsEveryFieldOfAnUplinkMessage) {
