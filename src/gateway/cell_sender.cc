@@ -210,9 +210,10 @@ void CellSender::advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup) 
     if (now >= lookup.deadline) finish_lookup(id, lookup, SendOutcome::kTimedOut);
     return;
   }
+  const bool is_home_down =
+      is_cut_off && client_.has_failed_since(message.cells->home, MonotonicTime::min());
   // A phone that handshakes while its home is down gets a flow in the nearest other region.
-  if (is_cut_off && !is_awaited && has_time &&
-      client_.has_failed_since(message.cells->home, MonotonicTime::min()) &&
+  if (is_home_down && !is_awaited && has_time &&
       !std::exchange(lookup.searches_all_regions, true)) {
     return changed_ids_.push_back(id);
   }
@@ -220,8 +221,11 @@ void CellSender::advance_lookup(MonotonicTime now, LookupId id, Lookup& lookup) 
   if (awaits_guest && !std::exchange(lookup.is_reported, true)) {
     output_.report_forwarding(message.content);
   }
-  const bool awaits_flow = lookup.may_have_arrived || awaits_guest ||
-                           (is_cut_off ? !message.fails_fast : message.awaits_flow);
+  // A cell takes longer than a trunk to return, so no new request waits for it.
+  const bool fails_fast =
+      message.fails_fast || (is_home_down && message.priority != MessagePriority::kNormal);
+  const bool awaits_flow =
+      lookup.may_have_arrived || awaits_guest || (is_cut_off ? !fails_fast : message.awaits_flow);
   if (has_time && (is_awaited || awaits_flow)) return;
 
   std::optional outcome = is_cut_off ? SendOutcome::kNoTrunk : SendOutcome::kUnreachable;

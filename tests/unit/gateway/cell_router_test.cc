@@ -168,13 +168,15 @@ TEST_F(CellRouterTest, WaitsForAGuestWhileItMayNotHaveNoticedItsHomesLoss) {
   EXPECT_THAT(list_phone_input(), testing::UnorderedElementsAre("BYE in 1", "INVITE in 1"));
 }
 
-TEST_F(CellRouterTest, RefusesAByeAtOnceLongAfterItsHomesLoss) {
+TEST_F(CellRouterTest, RefusesRequestsAtOnceLongAfterItsHomesLoss) {
   start_cells();
   set_cell_paused(0, true);
   advance_time(40s);
   send_dialog_request("BYE", 2, 0);
-  EXPECT_THAT(list_core_input(), ElementsAre("503 no-trunk in 2"));
   EXPECT_LT(get_core_delay(), 2 * kLinkDelay + 20ms);
+  send_request("MESSAGE", 2, 0);
+  EXPECT_LT(get_core_delay(), 2 * kLinkDelay + 20ms);
+  EXPECT_THAT(list_core_input(), ElementsAre("503 no-trunk in 2", "503 no-trunk in 2"));
 }
 
 TEST_F(CellRouterTest, RingsAGuestWhoseHomeStillHasItsFlow) {
