@@ -1,8 +1,5 @@
 """Whichever proxy a phone asks first, it gets its flow from its home cell."""
 
-import re
-import signal
-
 import pytest
 
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
@@ -34,14 +31,6 @@ def list_addresses(cluster, cell_id):
 def count_flows(cluster, cell_id):
     proxies = cluster.get_cell_nodes(cell_id, "proxy")
     return sum(proxy.get_metric(HANDSHAKES, result="established") for proxy in proxies)
-
-
-def drain_cell(cluster, cell_id):
-    path = cluster.directory / "cells.toml"
-    pattern = rf'(?s)(name = "cell-{cell_id}".*?weight = )\d+'
-    path.write_text(re.sub(pattern, r"\g<1>0", path.read_text(), count=1))
-    for proxy in cluster.proxies:
-        proxy.send_signal(signal.SIGHUP)
 
 
 def test_single_cell_redirects_nobody(cluster):
@@ -103,7 +92,7 @@ def test_draining_cell_moves_its_phones_with_one_renewal(start_cluster, regions,
     )
     agent = cells.start_agent()
     home = find_serving_proxy(cells, agent).cell_id
-    drain_cell(cells, home)
+    cells.set_only_home(1 - home)
     wait_until(lambda: find_serving_proxy(cells, agent).cell_id != home, "the phone has moved")
     assert count_flows(cells, 1 - home) == 1
 
@@ -140,5 +129,5 @@ def test_released_phone_renews_in_its_own_cell_until_that_drains(start_cluster):
     wait_until(lambda: count_flows(cells, home) >= 6, "five renewals", timeout_s=60)
     assert count_flows(cells, 1 - home) == 0
     assert cells.sum_metric("proxy", "sigedge_handshake_refusals_total", reason="other_cell") > 0
-    drain_cell(cells, home)
+    cells.set_only_home(1 - home)
     wait_until(lambda: find_serving_proxy(cells, agent).cell_id != home, "the phone has moved")
