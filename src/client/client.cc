@@ -184,6 +184,10 @@ bool Client::try_renew_early(MonotonicTime now) {
   return true;
 }
 
+void Client::discard_next_flow(MonotonicTime now) {
+  if (next_flow_) std::exchange(next_flow_, nullptr)->close_routes(now);
+}
+
 void Client::handle_admission(MonotonicTime now) {
   handshake_allowed_at_ = now;
   admitted_address_ = handshake_address_;

@@ -68,6 +68,8 @@ class Client final : private SenderLink {
   void set_region_pinned(bool is_pinned) { is_region_pinned_ = is_pinned; }
   // Starts a renewal that is near, if that could change the region. Returns whether it has.
   bool try_renew_early(MonotonicTime now);
+  // Closes a granted flow that has yet to replace the current one, whose renewal is then due again.
+  void discard_next_flow(MonotonicTime now);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;

@@ -175,6 +175,7 @@ void Session::handle_timeout(MonotonicTime now) {
   if (get_race_deadline() <= now) advance_race();
   if (challenge_deadline_ <= now) {
     cancel_handshake(now);
+    client_->discard_next_flow(now);
     release_challenges();
   }
   close_streams_unused_since(now - get_stream_idle_timeout());

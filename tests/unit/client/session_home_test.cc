@@ -60,7 +60,8 @@ class SessionHomeTest : public testing::Test {
   }
 
   // The flow has one route, at `port`, and is due for renewal after 10 to 15 s.
-  void grant_flow(std::uint16_t port) {
+  void grant_flow(std::uint16_t port, bool is_answering = true) {
+    const FlowId previous_id = flow_id_;
     ++flow_id_.bytes[0];
     const ClusterTime time(now_.time_since_epoch());
     send_to_phone(port, encode_verdict({.is_admitted = true}));
@@ -71,6 +72,10 @@ class SessionHomeTest : public testing::Test {
                   .expires_at = time + 20s,
                   .routes = {1, {{ProxyId{1}, {.port = port}, epoch_}}},
                   .extension = {{.homes = port < 20 ? homes_ : HomeList{homes_[1], homes_[0]}}}}));
+    if (!is_answering) {
+      flow_id_ = previous_id;
+      return;
+    }
     receive_frames({KeepaliveReplyFrame{static_cast<std::uint32_t>(now_.time_since_epoch() / 1ms),
                                         time, true}});
   }
@@ -134,7 +139,7 @@ class SessionHomeTest : public testing::Test {
   DatagramSealer sealer_{Direction::kDownlink, 1};
   simulator::SeededRandom random_{1};
   Session session_{
-      {.proxy_addresses = {{.port = 1}}},
+      {.proxy_addresses = {{.port = 1}}, .has_tcp_fallback = false},
       {.tls_context = test::CertificateDirectory().create_node_context(net::NodeRole::kAdmin),
        .create_tls_engine =
            [this](const auto& /*context*/, auto /*options*/) {
@@ -200,6 +205,17 @@ TEST_F(SessionHomeTest, RenewalThatOutlastsItsChallengeIsRepeatedInTheSameRegion
   advance_time(HomeSelector::kRegionMargin);
   accept_stream(20);
   send_to_phone(20, encode_verdict({.is_admitted = true}));
+  wait_for(4500ms);
+  EXPECT_EQ(message_count_, 1);
+  EXPECT_THAT(list_open_ports(), ElementsAre(10));
+}
+
+TEST_F(SessionHomeTest, FlowThatIsSilentUntilTheChallengeIsReleasedIsDiscarded) {
+  connect_to_home();
+  challenge_until_renewal();
+  advance_time(HomeSelector::kRegionMargin);
+  accept_stream(20);
+  grant_flow(20, /*is_answering=*/false);
   wait_for(4500ms);
   EXPECT_EQ(message_count_, 1);
   EXPECT_THAT(list_open_ports(), ElementsAre(10));
