@@ -108,7 +108,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
 
   PlaintextBuffer buffer;
   std::optional<ByteView> plaintext;
-  if (header.epoch == epoch_)
+  if (header.epoch == epoch_ && (flow.is_resumed || header.client_epoch == ClientEpoch{}))
     plaintext = open_datagram(get_traffic_keys(flow).uplink, datagram, buffer);
   // The cached key proves the current client epoch, which saves looking it up.
   const bool is_current_client = plaintext.has_value();
