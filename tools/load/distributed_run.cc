@@ -100,10 +100,7 @@ Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& opt
   std::string core_ips;
   for (const SocketAddress& core : cores)
     core_ips += fmt::format("{},", quote_text(to_string(core.ip)));
-  // All phones of a shard have one source address.
-  std::vector<std::string> overrides = {"proxy.handshake.source_rate_per_s=1000000",
-                                        "proxy.handshake.source_burst=1000000",
-                                        fmt::format("gateway.core.additional_ips=[{}]", core_ips)};
+  std::vector<std::string> overrides = {fmt::format("gateway.core.additional_ips=[{}]", core_ips)};
   const std::size_t gateway_count = scenario.topology.get_total_node_count(Role::kGateway);
   for (std::size_t index = 0; index < gateway_count; ++index) {
     overrides.push_back(fmt::format("gateway:{}.core.address={}", index,

@@ -27,7 +27,11 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.standby_keepalive = scenario.topology.route_count > 1;
   options.keepalive_interval = scenario.topology.keepalive_interval;
   options.flow_lifetime = settings.flow_lifetime;
-  options.overrides = {fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count)};
+  // Phones handshake from the few addresses of their UDP sockets, or their address tokens would
+  // fail.
+  options.overrides = {"proxy.handshake.source_rate_per_s=1000000",
+                       "proxy.handshake.source_burst=1000000",
+                       fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count)};
   if (scenario.topology.route_count == 2)
     options.overrides.emplace_back("proxy.flow.routes_per_phone=2");
   if (settings.has_segmentation_offload) {
