@@ -38,7 +38,7 @@ public final class Client {
   private PrivateKey privateKey;
   private TokenProvider tokenProvider;
   private long handle;
-  private boolean hasIpv4Error; // Since the latest RESOLVE_NAMES event.
+  private boolean isLookupDue; // After an IPv4 error, or a RESOLVE_NAMES event that came too early.
   private long nextLookupTimeUs;
   private boolean isClosed;
   private boolean isFinished; // The events that closing caused have been performed too.
@@ -110,6 +110,7 @@ public final class Client {
 
   public synchronized void notifyNetworkChange() throws IOException {
     Session.notifyNetworkChange(startUpdate(), readTime());
+    nextLookupTimeUs = 0;
     closeUdpChannel();
   }
 
@@ -210,7 +211,7 @@ public final class Client {
 
   /** The session cannot see that IPv4 still has no route, as after a failed lookup for NAT64. */
   private Event takeLookupEvent() throws IOException {
-    if (isClosed || !hasIpv4Error || readTime() < nextLookupTimeUs) return null;
+    if (isClosed || !isLookupDue || readTime() < nextLookupTimeUs) return null;
     Event event = Event.createResolveNames();
     performEvent(event);
     return event;
@@ -219,7 +220,7 @@ public final class Client {
   private synchronized long computeTimeoutMs() {
     if (isClosed) return isFinished ? 0 : 1;
     long deadlineUs = Session.getDeadline(handle);
-    if (hasIpv4Error) deadlineUs = Math.min(deadlineUs, nextLookupTimeUs);
+    if (isLookupDue) deadlineUs = Math.min(deadlineUs, nextLookupTimeUs);
     return Math.max((deadlineUs - readTime()) / 1000, 0) + 1;
   }
 
@@ -266,7 +267,8 @@ public final class Client {
         startTokenRequest(event, tokenProvider);
         break;
       case RESOLVE_NAMES:
-        hasIpv4Error = false;
+        isLookupDue = readTime() < nextLookupTimeUs;
+        if (isLookupDue) break;
         nextLookupTimeUs = readTime() + MIN_LOOKUP_INTERVAL_US;
         return isClosed;
       default:
@@ -315,7 +317,7 @@ public final class Client {
       udpChannel.send(ByteBuffer.wrap(event.message), event.destination);
     } catch (IOException | UnsupportedAddressTypeException error) {
       // The session treats it as a lost datagram.
-      hasIpv4Error |= event.destination.getAddress() instanceof Inet4Address;
+      isLookupDue |= event.destination.getAddress() instanceof Inet4Address;
     }
   }
 
@@ -335,7 +337,7 @@ public final class Client {
         streams.remove(event.streamId).channel.close();
       }
     } catch (IOException | UnsupportedAddressTypeException error) {
-      hasIpv4Error |= event.type == Event.Type.OPEN_STREAM
+      isLookupDue |= event.type == Event.Type.OPEN_STREAM
           && event.destination.getAddress() instanceof Inet4Address;
       reportStreamError(event.streamId, error);
     }
