@@ -8,6 +8,9 @@
 namespace sigedge::gateway {
 namespace {
 
+// A backlog must be in the channel's queue, whose size limits heavy users.
+constexpr int kMaxUnsentSize = 128 << 10;
+
 net::ChannelOptions make_link_options(std::shared_ptr<const net::TlsContext> tls_context) {
   net::ChannelOptions options{.tls_context = std::move(tls_context),
                               .peer_roles = {net::NodeRole::kGateway},
@@ -38,7 +41,9 @@ CellLinkId CellChannels::open_link(CellId cell, const CellNode& gateway) {
   const CellLinkId link_id = std::exchange(next_opened_id_, next_opened_id_ + 2);
   net::ChannelCallbacks callbacks;
   callbacks.on_open = [this, link_id, cell](const net::CertificateInfo& peer) {
-    if (CellId{peer.cell_id} == cell) return;
+    if (CellId{peer.cell_id} == cell) {
+      return opened_channels_.at(link_id).set_max_unsent_size(kMaxUnsentSize);
+    }
     service::log_warning("a gateway's certificate is not of its cell in the cell map",
                          {{"gateway", peer.identity},
                           {"cell_id", peer.cell_id},
