@@ -51,6 +51,11 @@ void CellClient::set_cell_map(MonotonicTime now, std::shared_ptr<const CellMap> 
     }
     return false;
   });
+  partner_cells_.clear();
+  for (const Cell& cell : map_->get_cells()) {
+    if (map_->get_local_cell().partner == cell.id || map_->is_guest_cell(cell.id))
+      partner_cells_.push_back(cell.id);
+  }
   handle_tick(now);
 }
 
@@ -70,25 +75,27 @@ bool CellClient::may_reach_core(MonotonicTime now, CellId cell) {
 std::uint64_t CellClient::send_request(MonotonicTime now, CellId cell, CellRequest request,
                                        IdentityHash identity, ReplyCallback callback) {
   Peer* peer = use_peer(now, cell);
-  if (peer == nullptr || peer->state == CellState::kUnreachable) {
-    completions_.emplace_back(std::move(callback), CellReply{.outcome = CellOutcome::kNoLink});
+  const auto refuse_request = [&](CellOutcome outcome) {
+    completions_.emplace_back(std::move(callback), CellReply{.outcome = outcome});
     return 0;
+  };
+  if (peer == nullptr || peer->state == CellState::kUnreachable)
+    return refuse_request(CellOutcome::kNoLink);
+  Link* link = find_best_link(*peer);
+  const auto* downlink = std::get_if<DownlinkRequest>(&request.body);
+  const MessagePriority priority =
+      downlink != nullptr ? downlink->priority : MessagePriority::kNormal;
+  if (link != nullptr && downlink != nullptr &&
+      !downlink->is_admitted(link->status->level, static_cast<WorkClass>(priority))) {
+    return refuse_request(CellOutcome::kRefused);
   }
   request.number = ++last_request_number_;
   Bytes encoding = encode_cell_message(request);
   const std::size_t size = encoding.size() + kRequestOverhead;
-  if (!request_bytes_.try_acquire(identity, size)) {
-    completions_.emplace_back(std::move(callback), CellReply{.outcome = CellOutcome::kQueueFull});
-    return 0;
-  }
-  const auto* downlink = std::get_if<DownlinkRequest>(&request.body);
-  Request entry{std::move(encoding),
-                request.deadline,
-                identity,
-                size,
-                downlink != nullptr ? downlink->priority : MessagePriority::kNormal,
+  if (!request_bytes_.try_acquire(identity, size)) return refuse_request(CellOutcome::kQueueFull);
+  Request entry{std::move(encoding), request.deadline, identity, size, priority,
                 std::move(callback)};
-  if (Link* link = find_best_link(*peer)) {
+  if (link != nullptr) {
     write_request(now, *link, request.number, std::move(entry));
   } else {
     peer->waiting_requests.emplace(request.number, std::move(entry));
@@ -158,10 +165,7 @@ std::optional<CellId> CellClient::handle_close(MonotonicTime now, CellLinkId lin
 }
 
 void CellClient::handle_tick(MonotonicTime now) {
-  const Cell& local_cell = map_->get_local_cell();
-  for (const Cell& cell : map_->get_cells()) {
-    if (local_cell.partner == cell.id || cell.partner == local_cell.id) use_peer(now, cell.id);
-  }
+  for (const CellId cell : partner_cells_) use_peer(now, cell);
   remove_peers([&](CellId cell, Peer& peer) {
     const bool is_idle = now - peer.used_at > kIdleCellTimeout && peer.waiting_requests.empty();
     remove_links(peer, [&](Link& link) { return is_idle || !check_link(now, link); });

@@ -119,6 +119,7 @@ class CellClient {
   const std::uint64_t gateway_offset_;
   CellLinkOutput& output_;
   std::shared_ptr<const CellMap> map_;
+  std::vector<CellId> partner_cells_;  // In either direction.
   std::map<CellId, Peer> peers_;
   std::map<CellLinkId, CellId> cells_by_link_;
   std::uint64_t last_request_number_ = 0;

@@ -135,6 +135,8 @@ Bytes encode_cell_message(const CellMessage& message) {
                           write_monotonic_time(writer, status.time);
                           writer.write_u8(status.is_preferred ? 1 : 0);
                           writer.write_u8(status.is_core_reachable ? 1 : 0);
+                          for (const std::uint16_t fraction : status.level.fractions)
+                            writer.write_u16(fraction);
                         },
                         [&](const CancelNotice& notice) {
                           writer.write_u8(CancelNotice::kType);
@@ -162,7 +164,9 @@ std::optional<CellMessage> decode_cell_message(ByteView bytes) {
   } else if (type == LinkPing::kType) {
     message = LinkPing{};
   } else if (type == LinkStatus::kType) {
-    message = LinkStatus{read_monotonic_time(reader), reader.read_u8() != 0, reader.read_u8() != 0};
+    LinkStatus status{read_monotonic_time(reader), reader.read_u8() != 0, reader.read_u8() != 0};
+    for (std::uint16_t& fraction : status.level.fractions) fraction = reader.read_u16();
+    message = status;
   } else if (type == CancelNotice::kType) {
     message = CancelNotice{{reader.read_array<EndpointId::kSize>()}, reader.read_u64()};
   } else if (type == PathNotice::kType) {

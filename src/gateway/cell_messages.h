@@ -15,6 +15,12 @@ inline constexpr Duration kLinkPingTimeout = 1s;
 
 // Sends a message of the core on the endpoint's flow.
 struct DownlinkRequest {
+  // Both sides of a link compute the same, so a request is refused only once.
+  [[nodiscard]] bool is_admitted(const AdmissionLevel& level, WorkClass work_class) const {
+    return priority == MessagePriority::kNormal ||
+           level.admits(work_class, compute_admission_hash({0, message_number}));
+  }
+
   std::uint64_t message_number = 0;  // As in SendOptions.
   bool fails_fast = false;
   MessagePriority priority{};
@@ -70,6 +76,7 @@ struct LinkStatus {
   MonotonicTime time;
   bool is_preferred = false;  // It has a trunk, and is neither draining nor avoided.
   bool is_core_reachable = false;
+  AdmissionLevel level;  // Without its delay.
 };
 
 // From the side that has sent the DownlinkRequest: another cell has delivered its message.

@@ -89,8 +89,7 @@ void CellRouter::handle_tick(const LinkStatus& status) {
   served_request_count_.set_total(server_.get_request_count());
 }
 
-void CellRouter::finish_batch(MonotonicTime now, const AdmissionLevel& level) {
-  server_.set_admission_level(level);
+void CellRouter::finish_batch(MonotonicTime now) {
   while (needs_batch()) {
     client_.run_callbacks();
     presence_.run_callbacks(now);

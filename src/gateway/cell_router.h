@@ -44,7 +44,7 @@ class CellRouter {
   void handle_link_close(MonotonicTime now, CellLinkId link_id);
   // `status` has the current time.
   void handle_tick(const LinkStatus& status);
-  void finish_batch(MonotonicTime now, const AdmissionLevel& level);
+  void finish_batch(MonotonicTime now);
 
   [[nodiscard]] bool needs_batch() const {
     return client_.has_callbacks() || presence_.has_callbacks() || sender_.has_changed_lookups();

@@ -54,7 +54,8 @@ void CellServer::handle_tick(const LinkStatus& status) {
   });
   last_tick_at_ = now;
   if (status.is_preferred != previous.is_preferred ||
-      status.is_core_reachable != previous.is_core_reachable) {
+      status.is_core_reachable != previous.is_core_reachable ||
+      status.level.fractions != previous.level.fractions) {
     for (const auto& [link_id, link] : std::map(links_)) send_status(now, link_id);
   }
   absl::erase_if(uplinks_, [&](const auto& entry) {
@@ -128,10 +129,10 @@ void CellServer::serve_downlink(MonotonicTime now, const Requester& requester,
   if (const auto entry = downlinks_.find(body.message_number); entry != downlinks_.end()) {
     return send_reply(std::exchange(entry->second, requester), CellOutcome::kUnknown);
   }
-  if (body.priority != MessagePriority::kNormal && !level_.admits_all() &&
-      !level_.admits(
-          classifier_.classify_message(now, relay_.find_identity(request.endpoint), body.priority),
-          compute_admission_hash({requester.link_id, requester.request_number}))) {
+  if (!status_.level.admits_all() &&
+      !body.is_admitted(status_.level,
+                        classifier_.classify_message(now, relay_.find_identity(request.endpoint),
+                                                     body.priority))) {
     return send_reply(requester, CellOutcome::kRefused);
   }
   const auto number =

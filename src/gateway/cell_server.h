@@ -29,8 +29,6 @@ class CellServer {
 
   // Closes the links of the cells that `map` lacks. Precedes any other call.
   void set_cell_map(std::shared_ptr<const CellMap> map);
-  // Applies to new requests of the core.
-  void set_admission_level(const AdmissionLevel& level) { level_ = level; }
 
   // `cell` is that of the peer's certificate.
   void handle_accept(MonotonicTime now, CellLinkId link_id, CellId cell);
@@ -83,7 +81,6 @@ class CellServer {
   std::map<CellLinkId, Link> links_;
   LinkStatus status_;
   MonotonicTime last_tick_at_;
-  AdmissionLevel level_;
   WorkClassifier classifier_;
   absl::flat_hash_map<std::uint64_t, Requester> downlinks_;  // By the Relay's message number.
   absl::btree_map<PeerMessageId, PendingUplink> uplinks_;

@@ -133,7 +133,7 @@ void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
   requests_.set_link_delay(relay_.get_link_delay());
   requests_.finish_batch(now, has_unread_input);
   relay_.publish_overload(now, requests_.get_controller());
-  cells_.finish_batch(now, requests_.get_controller().get_level());
+  cells_.finish_batch(now);
   release_registrations();
   send_ready_requests();
   for (const Confirmation& entry : std::exchange(queued_confirmations_, {})) {
@@ -232,8 +232,8 @@ void GatewayWorker::handle_tick() {
   pool_.handle_tick(now_);
   relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
                         pool_.has_unreachable_node() || cells_.has_failed_link());
-  cells_.handle_tick(
-      {now_, has_trunk() && !is_draining_ && !relay_.is_avoided(), pool_.is_reachable()});
+  cells_.handle_tick({now_, has_trunk() && !is_draining_ && !relay_.is_avoided(),
+                      pool_.is_reachable(), requests_.get_controller().get_level()});
   release_stalled_deliveries();
   resend_unanswered_byes();
   send_deferred_cancels();

@@ -108,6 +108,7 @@ class CellDeployment {
     const std::size_t index;
     bool is_paused = false;
     bool has_trunk = false;
+    bool has_unread_input = false;
     bool has_path_watch = false;
     MonotonicTime heartbeat_at;
     std::multimap<MonotonicTime, std::function<void()>> tasks;
@@ -269,7 +270,7 @@ class CellDeployment {
       send_from_proxy(gateway, ProxyStatus{ProxyId{1}, 0, 1, get_cluster_time(gateway.get_cell()),
                                            "", ClusterSummary{1, 2, 30s}});
     }
-    gateway.worker.finish_batch(now_);
+    gateway.worker.finish_batch(now_, gateway.has_unread_input);
   }
 
   void send_from_proxy(Gateway& gateway, const TrunkMessage& message) {

@@ -362,6 +362,21 @@ TEST_F(CellRouterTest, RefusesNewRequestsButNoDialogsWhileALinkIsOverloaded) {
   EXPECT_THAT(list_phone_input(), ElementsAre("BYE in 2"));
 }
 
+TEST_F(CellRouterTest, RefusesNewRequestsForAnOverloadedGatewayWithoutSendingThem) {
+  start_cells();
+  phones_[2] = Phone::kPresent;
+  gateways_[4].has_unread_input = gateways_[5].has_unread_input = true;
+  advance_time(10s);
+  send_request("MESSAGE", 0, 2);
+  EXPECT_THAT(list_core_input(), ElementsAre("480 overload in 0"));
+  EXPECT_THAT(link_requests_, IsEmpty());
+  send_dialog_request("BYE", 0, 2);
+  gateways_[4].has_unread_input = gateways_[5].has_unread_input = false;
+  advance_time(2s);
+  send_request("MESSAGE", 0, 2);
+  EXPECT_THAT(list_phone_input(), ElementsAre("BYE in 2", "MESSAGE in 2"));
+}
+
 TEST_F(CellRouterTest, LimitsAHeavyUserOfALinkWithABacklog) {
   start_cells();
   phones_[2] = Phone::kPresent;
