@@ -41,13 +41,14 @@ class GatewayProcess {
   }
 
   Result<> start_services() {
-    auto listener = net::TcpListener::listen(
-        node_.get_loop(), config_.sip_listen_address,
+    auto socket = net::listen_tcp_socket(config_.sip_listen_address);
+    if (!socket) return socket.error();
+    net::set_reno_enabled(*socket, true);
+    sip_listener_ = std::make_unique<net::TcpListener>(
+        node_.get_loop(), *std::move(socket),
         service::guard_descriptor_reserve(std::bind_front(&GatewayProcess::assign_connection, this,
                                                           &WorkerRuntime::accept_connection,
                                                           std::ref(connection_count_))));
-    if (!listener) return listener.error();
-    sip_listener_ = *std::move(listener);
     if (Result<> result = create_workers(); !result) return result;
     if (Result<> result = configure_hep(config_); !result) return result;
     if (Result<> result = listen_for_cells(); !result) return result;

@@ -21,6 +21,9 @@ constexpr std::size_t kMinOpenWindowSize = 4096;
 constexpr int kMaxSegmentSize = kMinOpenWindowSize;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
+// After this long without an acknowledgement, the host's congestion control replaces Reno
+// (journal/1461-pacing-timers.md).
+constexpr Duration kMaxRenoStall = 200ms;
 constexpr Duration kMinConnectInterval = 200ms;
 constexpr Duration kKeepaliveTime = 4s;
 constexpr Duration kCloseTimeout = 2s;
@@ -35,7 +38,8 @@ net::TcpStreamOptions make_stream_options(const ConnectOptions& options) {
   // kSendWindowSize is the limit, so that the stream never refuses the held byte.
   return {.max_queued_bytes = SIZE_MAX,
           .source_ip = options.source_ip,
-          .max_segment_size = kMaxSegmentSize};
+          .max_segment_size = kMaxSegmentSize,
+          .uses_reno = true};
 }
 
 // Ends a connection after timing::kSendTimeout without contact, even while this process is paused.
@@ -151,6 +155,7 @@ void StreamConnection::open_connection() {
   handshake_timer_.cancel();
   service::log_debug("SIP connection opened", {{"peer", remote_address_}});
   is_open_ = true;
+  uses_reno_ = true;
   has_failed_to_connect_ = false;
   max_peer_window_size_ = 0;
   update_peer_window(net::read_monotonic_time());
@@ -324,6 +329,7 @@ void StreamConnection::poll_connection() {
   }
   const Duration stall = get_stall_duration(now);
   poll_timer_.start_at(now + std::clamp(stall / 4, kMinPollInterval, kMaxPollInterval));
+  if (stall >= kMaxRenoStall && std::exchange(uses_reno_, false)) stream_->set_reno_enabled(false);
   // Only a reset withdraws an expired message from the kernel. A new connection also recovers
   // sooner than TCP's backoff.
   const auto has_expired = [now](const UnacknowledgedMessage& entry) {

@@ -120,6 +120,7 @@ class StreamConnection {
   net::TlsSide tls_side_ = net::TlsSide::kClient;
   MonotonicTime connect_started_at_;
   bool is_open_ = false;
+  bool uses_reno_ = false;
   bool has_failed_to_connect_ = false;  // Since it was last open.
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;
