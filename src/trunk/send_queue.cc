@@ -1,9 +1,14 @@
 #include "trunk/send_queue.h"
 
+#include <utility>
+
 #include "net/buffer.h"
 
 namespace sigedge::trunk {
 namespace {
+
+constexpr Duration kMaxAcknowledgementDelay = 4ms;
+constexpr std::size_t kMaxWaitingSize = 512;
 
 void for_each_entry(ByteView entries, std::size_t receiver_count, const auto& function) {
   while (!entries.empty()) function(EnvelopeBatch::take_entry(entries, receiver_count));
@@ -19,6 +24,14 @@ bool is_frame(ByteView message) {
 bool SendQueue::take_outbox(MonotonicTime now) {
   const std::scoped_lock lock(shared_.outbox_mutex);
   if (shared_.outbox.empty()) return false;
+  if (unsent_.empty()) {
+    write_time_ = now + kMaxAcknowledgementDelay;
+    waiting_size_ = 0;
+  }
+  waiting_size_ += shared_.outbox.size();
+  if (std::exchange(shared_.is_outbox_urgent, false) || waiting_size_ >= kMaxWaitingSize) {
+    write_time_ = std::min(write_time_, now);
+  }
   unsent_.push_back({now, net::take_buffer(shared_.outbox)});
   return true;
 }

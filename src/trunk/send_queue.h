@@ -18,6 +18,9 @@ class SendQueue {
   // Returns false if the outbox was empty.
   bool take_outbox(MonotonicTime now);
   [[nodiscard]] bool is_empty() const { return unsent_.empty(); }
+  // Returns when to write, unless is_empty(). A few acknowledgements wait for other messages, so
+  // that they need no segment of their own (journal/1462-batches-and-segments.md).
+  [[nodiscard]] MonotonicTime get_write_time() const { return write_time_; }
   // Removes the messages of the oldest take_outbox().
   void write_batch(MonotonicTime now, absl::FunctionRef<void(const EnvelopeBatch::Entry&)> write);
   // Drops the frames that have waited for timing::kMaxTrunkSendDelay, and returns their number.
@@ -33,6 +36,8 @@ class SendQueue {
   void release_bytes(const Envelope& envelope);
 
   SharedConnection& shared_;
+  MonotonicTime write_time_;
+  std::size_t waiting_size_ = 0;   // Since the queue was last empty.
   std::deque<Batch> unsent_;       // With the time of take_outbox().
   std::size_t expired_count_ = 0;  // The first batches of `unsent_`, which have no frames left.
   // Written into a slow link, with the expected time of arrival. They still count as queued.

@@ -43,7 +43,8 @@ struct SharedConnection {
   std::atomic<Duration> send_delay{};
 
   std::mutex outbox_mutex;
-  Bytes outbox;  // From EnvelopeBatch::move_entries().
+  Bytes outbox;                   // From EnvelopeBatch::move_entries().
+  bool is_outbox_urgent = false;  // It has more than acknowledgements.
 };
 
 }  // namespace sigedge::trunk

@@ -165,15 +165,17 @@ void TrunkHub::write_connections() {
     if (!connection.shared) continue;
     has_output |= connection.queue->take_outbox(now);
     if (connection.queue->is_empty() || connection.is_blocked) continue;
-    if (now < connection.next_write_at) {
-      next_write_at = std::min(next_write_at, connection.next_write_at);
+    const MonotonicTime due_at =
+        std::max(connection.next_write_at, connection.queue->get_write_time());
+    if (now < due_at) {
+      next_write_at = std::min(next_write_at, due_at);
     } else {
       connection.next_write_at =
           now + compute_congested_write_interval(connection.shared->link_delay);
       write_queue(now, connection);
     }
   }
-  congestion_timer_.start_at(next_write_at);
+  due_timer_.start_at(next_write_at);
   // A timer expires up to one batch late, so the batches themselves keep a similar interval.
   const Duration delay = write_interval_ - loop_.get_batch_interval();
   if (!has_output || delay <= loop_.get_batch_interval() / 2) return;

@@ -123,7 +123,7 @@ class TrunkHub {
   net::DeferredTask input_task_{loop_, [this] { post_input(); }};
   net::Timer resume_timer_{loop_, [this] { update_read_pause(); }};
   net::Timer write_timer_{loop_, [this] { write_connections(); }};
-  net::Timer congestion_timer_{loop_, [this] { request_write(); }};
+  net::Timer due_timer_{loop_, [this] { request_write(); }};
   net::Timer sample_timer_{loop_, [this] { sample_connections(); }};
 };
 

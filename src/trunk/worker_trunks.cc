@@ -3,6 +3,7 @@
 #include "base/byte_io.h"
 #include "base/overloaded.h"
 #include "net/buffer.h"
+#include "protocol/frames.h"
 #include "trunk/trunk_hubs.h"
 
 namespace sigedge::trunk {
@@ -10,6 +11,12 @@ namespace {
 
 // A worker that finds this much input has fallen behind.
 constexpr std::size_t kMinBacklogSize = std::size_t{256} << 10;
+
+bool is_acknowledgement(ByteView message) {
+  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
+  const RelayedFrame* relayed = decoded ? find_relayed_frame(*decoded) : nullptr;
+  return relayed != nullptr && !relayed->frame.empty() && relayed->frame.front() == AckFrame::kType;
+}
 
 }  // namespace
 
@@ -31,6 +38,7 @@ bool WorkerTrunks::send_message(TrunkId trunk_id, ByteView message) {
     return false;
   if (connection.batch.is_empty()) written_ids_.push_back(entry->first);
   connection.batch.add_message(get_peer_index(trunk_id), message);
+  connection.is_batch_urgent = connection.is_batch_urgent || !is_acknowledgement(message);
   trunk.written_byte_count += message.size();
   output_task_.schedule();
   return true;
@@ -139,6 +147,7 @@ void WorkerTrunks::publish_output() {
     SharedConnection& shared = *entry->second.shared;
     const std::scoped_lock lock(shared.outbox_mutex);
     entry->second.batch.move_entries(shared.outbox);
+    shared.is_outbox_urgent |= std::exchange(entry->second.is_batch_urgent, false);
   }
   for (const ConnectionId id : written_ids_) hubs_.get_connection_hub(id).request_write();
   written_ids_.clear();

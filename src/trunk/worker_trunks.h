@@ -58,6 +58,7 @@ class WorkerTrunks {
     std::shared_ptr<SharedConnection> shared;
     EnvelopeBatch batch;
     std::vector<Trunk> trunks;  // By the index of the peer's worker.
+    bool is_batch_urgent = false;
   };
 
   // Returns null unless the trunk is open.

@@ -53,6 +53,23 @@ TEST_F(SendQueueTest, DropsOnlyFramesThatHaveWaitedTooLong) {
   EXPECT_EQ(shared_.send_delay.load(), 0s);
 }
 
+TEST_F(SendQueueTest, FewAcknowledgementsWaitForOtherMessage) {
+  const MonotonicTime start = now_;
+  queue_messages({RelayedFrame{.frame = frame_}});
+  now_ += 1ms;
+  queue_messages({RelayedFrame{.frame = frame_}});
+  EXPECT_EQ(queue_.get_write_time(), start + 4ms);
+  shared_.is_outbox_urgent = true;
+  queue_messages({Ping{}});
+  EXPECT_EQ(queue_.get_write_time(), now_);
+  write_all_types();
+
+  queue_messages({RelayedFrame{.frame = frame_}});
+  EXPECT_EQ(queue_.get_write_time(), now_ + 4ms);
+  queue_messages(std::vector<TrunkMessage>(4, RelayedFrame{.frame = frame_}));
+  EXPECT_EQ(queue_.get_write_time(), now_);
+}
+
 TEST_F(SendQueueTest, CountsMessageAsQueuedUntilItHasCrossedASlowLink) {
   shared_.link_delay = 3s;
   queue_messages({RelayedFrame{.frame = frame_}});
