@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include <random>
+
 #include "base/prefetch.h"
 #include "client/flow.h"
 #include "client/home_selector.h"
@@ -47,6 +49,15 @@ Priority select_handshake_priority(Flow* flow, std::uint32_t failure_count) {
              : Priority::kNeeded;
 }
 
+// If all phones had one order, a proxy's refusals would double the load of the next.
+std::vector<SocketAddress> shuffle_addresses(std::vector<SocketAddress> addresses,
+                                             std::uint32_t seed) {
+  std::minstd_rand generator(seed);
+  for (std::size_t count = addresses.size(); count > 1; --count)
+    std::swap(addresses[count - 1], addresses[generator() % count]);
+  return addresses;
+}
+
 // An admission check is an attempt to find a path.
 int count_handshake_tokens(HandshakeReason reason) {
   return reason == HandshakeReason::kAdmissionCheck ? kTokensForAttempt : 1;
@@ -58,7 +69,7 @@ Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput&
     : options_(options),
       random_(random),
       output_(output),
-      handshake_address_number_(random.generate_u64()),
+      address_order_seed_(random.generate_u64()),
       sender_(random.generate_u64(), kMaxPendingSendBytes, *this),
       receiver_(kReceiverLimits) {}
 
@@ -526,7 +537,8 @@ HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
 // between them and the flow's routes. A silent flow's routes get no more attempts than other
 // addresses.
 std::vector<SocketAddress> Client::list_handshake_addresses() const {
-  const std::vector<SocketAddress>& configured = options_.proxy_addresses;
+  const std::vector<SocketAddress> configured =
+      shuffle_addresses(options_.proxy_addresses, address_order_seed_);
   Flow* const flow = get_newest_flow();
   const RouteIndexes ranked =
       flow != nullptr ? rank_routes(flow->get_route_table()) : RouteIndexes{};

@@ -147,7 +147,8 @@ class Client final : private SenderLink {
 
   // The earliest start of a handshake, or kNoDeadline while one is running.
   MonotonicTime handshake_allowed_at_{};
-  std::uint32_t handshake_address_number_;
+  std::uint32_t address_order_seed_;
+  std::uint32_t handshake_address_number_ = address_order_seed_;
   std::uint32_t handshake_failure_count_ = 0;
   std::uint32_t requested_renewal_count_ = 0;
   std::vector<SocketAddress> failed_addresses_;  // Of a silent flow's current pass.

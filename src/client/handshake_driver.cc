@@ -5,6 +5,12 @@
 #include "protocol/timing.h"
 
 namespace sigedge::client {
+namespace {
+
+// Otherwise the queues of a few slow proxies would hold all of a closed loop's handshakes.
+constexpr Duration kMaxReportedWait = 500ms;
+
+}  // namespace
 
 HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& proxy_address,
                                  HandshakeOptions options, const Preamble& preamble,
@@ -16,7 +22,8 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
       handshake_(std::move(options), preamble),
       timeout_timer_(loop, [this] { finish_handshake(handshake_.make_timeout_failure()); }),
       delay_timer_(loop, [this] { std::exchange(delayed_step_, {})(); }),
-      race_timer_(loop, [this] { open_due_streams(); }) {
+      race_timer_(loop, [this] { open_due_streams(); }),
+      wait_timer_(loop, [this] { set_waiting(false); }) {
   timeout_timer_.start_at(started_at_ + handshake_.get_timeout());
   // A real connection opens when the emulated one would be established. Without rivals, that waits
   // for the first flight too, which then shares a segment with the ACK.
@@ -109,6 +116,7 @@ void HandshakeDriver::delay_step(int delay_count, net::Task step) {
 }
 
 void HandshakeDriver::set_waiting(bool waits_for_proxy) {
+  if (waits_for_proxy) wait_timer_.start_after(kMaxReportedWait);
   if (std::exchange(waits_for_proxy_, waits_for_proxy) != waits_for_proxy && access_.on_wait_change)
     access_.on_wait_change(waits_for_proxy);
 }

@@ -16,7 +16,8 @@ struct EmulatedAccess {
   bool has_connected =
       false;  // The delays of the SYN, its answer and the first flight have passed.
   // Optional. Invoked whenever the handshake starts or stops waiting for a proxy. The delays before
-  // its first flight and after a redirect count as that, because no proxy has admitted it yet.
+  // its first flight and after a redirect count as that, because no proxy has admitted it yet. A
+  // wait counts for at most 500 ms.
   std::function<void(bool waits_for_proxy)> on_wait_change;
 };
 
@@ -55,6 +56,7 @@ class HandshakeDriver {
   std::optional<ConnectionRace> race_;
   std::optional<std::size_t> winner_index_;
   net::Timer race_timer_;
+  net::Timer wait_timer_;
   std::vector<std::unique_ptr<net::TcpStream>> streams_;  // By attempt. Null unless it is open.
 };
 
