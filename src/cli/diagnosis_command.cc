@@ -170,6 +170,18 @@ struct CellQuery {
 Result<CellQuery> start_cell_query(cluster::Plan plan, const std::set<std::string>& aliases) {
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
+  if (const Result<> answered = cluster::check_cell_answers(plan, *admin); !answered) {
+    CellQuery query{std::move(plan), *std::move(admin),
+                    std::async(std::launch::deferred, [answered] {
+                      return "may be revoked: " + answered.error().message;
+                    })};
+    for (const cluster::Node& node : query.plan.nodes) {
+      if (!node.is_spare && node.role != cluster::Role::kControl &&
+          node.role != cluster::Role::kStore)
+        query.diagnosis.silent_node_names.insert(node.name);
+    }
+    return query;
+  }
   auto state = std::async(std::launch::async,
                           [plan, &aliases] { return describe_revocation(plan, aliases); });
   CellQuery query{std::move(plan), *std::move(admin), std::move(state)};

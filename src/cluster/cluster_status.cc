@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cmath>
+#include <future>
 #include <thread>
 
 #include "cluster/address_check.h"
@@ -287,9 +288,13 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
                     kPartitionCount);
 }
 
-Result<> query_control_plane(const Plan& plan, ClusterStatus& status) {
+Result<> query_nodes_and_etcd(const Plan& plan, ClusterStatus& status) {
+  auto node_queries =
+      std::async(std::launch::async, [&] { query_nodes(status.nodes, query_node); });
   Result<AdminConnection> admin = open_admin_connection(plan);
-  if (!admin) return admin.error();
+  Result<> answered = admin ? check_cell_answers(plan, *admin) : admin.error();
+  node_queries.get();
+  if (!answered) return answered;
   if (Result<> result = query_registrations(plan, admin->control, status); !result) return result;
   query_nodes(status.nodes, [&](NodeStatus& entry) {
     check_advertised_addresses(plan, *admin->tls_context, entry);
@@ -362,8 +367,7 @@ ClusterStatus query_cluster(const Plan& plan, std::optional<std::uint32_t> cell_
     status.problems.push_back(
         fmt::format("the exclusion of {0} is unfinished; repeat `sigedge exclude {0}`", name));
   }
-  query_nodes(status.nodes, query_node);
-  const Result<> control_result = query_control_plane(plan, status);
+  const Result<> control_result = query_nodes_and_etcd(plan, status);
   for (const NodeStatus& entry : status.nodes) {
     const std::string prefix = entry.node->name + " ";
     if (!entry.readiness) status.problems.push_back(prefix + "is not ready");

@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <list>
 
 #include "base/overloaded.h"
 #include "cluster/cell_tasks.h"
+#include "control/record_exchange.h"
 
 namespace sigedge::cluster {
 
@@ -39,6 +41,29 @@ Node make_running_node(const control::NodeRecord& record, CellId cell_id) {
   return node;
 }
 
+Result<> check_cell_answers(const Plan& plan, const AdminConnection& admin) {
+  constexpr Duration kTimeout = 3s;
+  if (plan.options.cells.size() < 2) return {};
+  net::EventLoop loop;
+  bool has_answer = false;
+  std::list<net::MessageChannel> channels;
+  for (const Node& node : plan.nodes) {
+    if (node.is_spare || node.role == Role::kProxy || node.role == Role::kListener) continue;
+    channels.emplace_back(
+        loop, node.role == Role::kControl ? node.address : node.admin_address,
+        net::ChannelOptions{.tls_context = admin.tls_context,
+                            .peer_roles = {node.role},
+                            .alpn = control::kRecordAlpn,
+                            .connect_timeout = 2 * kTimeout,
+                            .handshake_timeout = 2 * kTimeout},
+        net::ChannelCallbacks{.on_open = [&](const net::CertificateInfo&) { has_answer = true; },
+                              .on_message = [](ByteView) {},
+                              .on_close = [&](const Error&) { has_answer = true; }});
+  }
+  if (loop.run_until([&] { return has_answer; }, kTimeout)) return {};
+  return make_error("no etcd member, store or gateway answered within {} s", kTimeout / 1s);
+}
+
 Result<> add_running_nodes(Plan& plan, AdminConnection& admin) {
   const Result<std::vector<control::NodeRecord>> records = admin.control.read_nodes();
   if (!records) return records.error();
@@ -57,7 +82,8 @@ Result<> add_running_nodes(Plan& plan, AdminConnection& admin) {
 Result<Plan> find_running_node(const Plan& plan, const std::string& name) {
   const auto plans = run_in_cells(plan, [](Plan cell_plan) -> Result<Plan> {
     Result<AdminConnection> admin = open_admin_connection(cell_plan);
-    const Result<> added = admin ? add_running_nodes(cell_plan, *admin) : admin.error();
+    Result<> added = admin ? check_cell_answers(cell_plan, *admin) : admin.error();
+    if (added) added = add_running_nodes(cell_plan, *admin);
     if (!added) return added.error();
     return cell_plan;
   });

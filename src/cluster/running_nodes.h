@@ -11,6 +11,10 @@ bool is_planned_name(std::string_view name);
 // A wildcard admin address gets the IP address that the node advertises.
 Node make_running_node(const control::NodeRecord& record, CellId cell_id);
 
+// Fails if no etcd member, store or gateway of a cell among several accepts or refuses a connection
+// within 3 s. The timeouts of a command's consecutive requests would add up to 19 s.
+Result<> check_cell_answers(const Plan& plan, const AdminConnection& admin);
+
 // Makes each registered node an active node of `plan`, with its registered admin address. `plan`
 // has one cell, and must not be saved afterwards.
 Result<> add_running_nodes(Plan& plan, AdminConnection& admin);

@@ -56,6 +56,10 @@ def test_revocation_reaches_a_paused_cell_that_is_no_partner(start_cluster):
     assert parse_cell_states(result.stdout) == {"cell-0": "confirmed", "cell-1": "not confirmed"}
     digest = cluster.proxies[0].get_metric(DIGEST_METRIC)
     assert digest != previous_digest
+    result = cluster.run_admin_command("flow", "show", IDENTITY, expected_status=1)
+    assert "is revoked (cell-0), and may be revoked: no etcd member" in result.stdout
+    assert "no answer from gateway:1, proxy:1" in result.stderr
+    assert "cell-1: no etcd member, store or gateway answered within 3 s" in cluster.list_problems()
     for node in cluster.get_cell_nodes(1):
         node.resume()
     wait_until(lambda: cluster.proxies[1].get_metric(DIGEST_METRIC) == digest, "cell 1 has it")
