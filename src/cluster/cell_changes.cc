@@ -215,6 +215,7 @@ Result<CellId> plan_new_cell(Plan& plan, const NewCell& new_cell,
   // `cluster up` gives the new cell the plan's records as soon as it has started it.
   fetch_records(plan);
   const Result<> result = update_plan(plan, [&] {
+    if (Result<> checked = check_plan_has_all_cells(plan); !checked) return checked;
     const std::size_t core_count = plan.options.core_addresses.size();
     Result<> written = append_cell(plan, new_cell);
     if (written && plan.options.core_addresses.size() > core_count)

@@ -55,8 +55,8 @@ std::vector<CellOptions> make_cell_ring(const std::vector<std::string>& region_n
   std::vector<CellOptions> cells;
   for (std::size_t index = 0; index < region_count * cells_per_region; ++index) {
     const std::size_t region_index = index % region_count;
-    CellOptions& cell = cells.emplace_back(
-        static_cast<CellId>(index), fmt::format("cell-{}", index), region_names[region_index]);
+    CellOptions& cell = cells.emplace_back(CellOptions{
+        static_cast<CellId>(index), fmt::format("cell-{}", index), region_names[region_index]});
     if (region_count > 1)
       cell.partner = static_cast<CellId>(index - region_index + (region_index + 1) % region_count);
   }
@@ -88,7 +88,8 @@ Result<CellMap> make_cell_map(const Plan& plan) {
 }
 
 Result<> write_cell_map(const Plan& plan) {
-  if (!plan.has_cells()) return {};
+  if (!plan.has_cells() || !std::filesystem::exists(plan.get_credential_path("admin.key")))
+    return {};
   const Result<CellMap> map = make_cell_map(plan);
   if (!map) return map.error();
   return net::write_file_atomically(plan.directory / kCellMapFileName,

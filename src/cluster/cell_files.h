@@ -18,7 +18,8 @@ std::vector<CellOptions> make_cell_ring(std::size_t region_count, std::size_t ce
 
 // Returns the cells of `plan` that are not removed, with their active nodes. It must have one.
 Result<CellMap> make_cell_map(const Plan& plan);
-// Does nothing for a plan without cells.
+// Does nothing for a plan without cells, or for a host's export, which keeps the administrator's
+// map.
 Result<> write_cell_map(const Plan& plan);
 
 // etcd admits every certificate of the authorities that it trusts. With cells, it therefore gets a

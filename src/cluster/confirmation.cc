@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <map>
 #include <set>
@@ -61,6 +62,7 @@ class ConfirmationPoller {
     bool is_registered = false;
     bool has_answered = false;
     bool is_stopped = false;  // Unless it is registered.
+    std::size_t known_proxy_count = 0;
     Result<> result = Error{};
   };
 
@@ -112,6 +114,8 @@ class ConfirmationPoller {
     const Result<std::uint64_t> digest = get_record_digest(metrics);
     node.result = digest ? Result<>() : digest.error();
     node.has_answered = static_cast<bool>(metrics);
+    if (metrics)
+      node.known_proxy_count = std::llround(metrics->sum_values("sigedge_known_proxies"));
     node.is_stopped =
         !metrics && (std::ranges::count(options_.stopped_names, node.target.name) != 0 ||
                      (metrics.error().message.ends_with(net::describe_errno(ECONNREFUSED)) &&
@@ -120,6 +124,14 @@ class ConfirmationPoller {
     node.result = Error{"it has other records"};
     const Result<> pushed = admin_.control.push_legacy_records(node.target.name);
     if (!pushed) node.result = make_error("it has other records; {}", pushed.error().message);
+  }
+
+  [[nodiscard]] bool may_have_unknown_proxies() const {
+    const std::size_t count = std::ranges::count_if(
+        nodes_, [](const auto& entry) { return entry.second.target.role == Role::kProxy; });
+    return count == 0 || std::ranges::any_of(nodes_, [&](const auto& entry) {
+             return entry.second.known_proxy_count > count;
+           });
   }
 
   Result<> check_results() {
@@ -147,6 +159,8 @@ class ConfirmationPoller {
       failures.push_back(
           fmt::format("enough stores (stopped: {})", fmt::join(stopped_domains, ", ")));
     }
+    if (!confirmation_.etcd_result && may_have_unknown_proxies())
+      failures.emplace_back("the proxies outside the plan, which only etcd lists");
     if (failures.empty()) return {};
     return make_error(
         "not confirmed by {}{}", fmt::join(failures, ", "),

@@ -13,6 +13,18 @@ void fetch_records(const Plan& plan) {
   });
 }
 
+Result<> check_plan_has_all_cells(const Plan& plan) {
+  const auto records = control::read_value_file(plan.get_credential_path(kAdminRecordFileName));
+  if (!records) return records.error();
+  for (std::size_t id = std::max<std::size_t>(plan.options.cells.size(), 1); id < kMaxCellCount;
+       ++id) {
+    if (*records && (*records)->contains(control::make_store_list_name(static_cast<CellId>(id))))
+      return make_error("the deployment has cell {}, which this plan lacks; use the current plan",
+                        id);
+  }
+  return {};
+}
+
 CellConfirmations distribute_records(const Plan& plan, const RecordChange& change,
                                      const ConfirmationOptions& options) {
   std::mutex mutex;
@@ -33,6 +45,7 @@ CellConfirmations distribute_records(const Plan& plan, const RecordChange& chang
     Result<Confirmation> confirmation = wait_for_confirmation(cell_plan, *admin, options);
     if (!confirmation) return confirmation;
     result = change.finish_cell(cell_plan, *admin, *confirmation);
+    if (result) result = check_plan_has_all_cells(plan);
     return result ? confirmation : result.error();
   });
 }

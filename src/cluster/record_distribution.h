@@ -23,6 +23,10 @@ struct RecordChange {
 // Completes the plan's copy of the records from every cell that answers.
 void fetch_records(const Plan& plan);
 
+// Fails if the plan's copy of the records has the stores of a cell that the plan lacks, as one from
+// a backup can.
+Result<> check_plan_has_all_cells(const Plan& plan);
+
 using CellConfirmations = std::map<CellId, Result<Confirmation>>;
 
 // Runs wait_for_confirmation() in all cells at once, so that a silent one delays no other. The

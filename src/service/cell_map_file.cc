@@ -12,7 +12,8 @@ namespace {
 std::vector<CellNode> read_cell_nodes(const ConfigValue& array) {
   std::vector<CellNode> nodes;
   for (const ConfigValue& table : array.read_array(1, 1024)) {
-    CellNode& node = nodes.emplace_back(table["name"].read_name(), table["zone"].read_name());
+    CellNode& node =
+        nodes.emplace_back(CellNode{table["name"].read_name(), table["zone"].read_name()});
     for (const ConfigValue& value : table["addresses"].read_array(1, 2)) {
       const Result<SocketAddress> address = parse_socket_address(value.read_string());
       if (!address) value.reject("IP:PORT");

@@ -1,11 +1,14 @@
 """`sigedge cell` on running nodes."""
 
+import contextlib
 import re
+import shutil
 import signal
 import tomllib
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.processes import SIGEDGE, run_sigedge
 from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.takeover import find_serving_proxy
@@ -119,3 +122,45 @@ def test_added_cell_brings_its_hosts_and_core_nodes(tmp_path):
         }
     for name in ("proxy-0", "proxy-3", "gateway-0", "gateway-3", "store-3"):
         run_sigedge(name.split("-")[0], "--config", tmp_path / f"config/{name}.toml", "--check")
+
+
+def test_cell_on_its_own_host_serves_only_once_it_has_the_revocations(tmp_path, ports):
+    plan = tmp_path / "plan"
+    run_sigedge(
+        "cluster", "plan", "--dir", plan, "--regions", "west", "--hosts", "west0=127.0.0.2",
+        "--proxies", 1, "--gateways", 1, "--etcd-members", 1, "--gateway-workers", 1,
+        "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
+    )
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, tmp_path / "data")
+
+        def start_host(name, **flags):
+            run_sigedge("cluster", "export", "--dir", plan, "--host", name, "--out", tmp_path / name)
+            host = Cluster(
+                tmp_path / name, ports, host=name, data_dir=tmp_path / "data" / name, **flags
+            )
+            cleanup.callback(host.close)
+            return host
+
+        west = start_host("west0")
+        west.wait_until_started()
+        backup = shutil.copytree(plan, tmp_path / "backup")
+        run_sigedge("flow", "revoke", REVOKED_IDENTITY, "--dir", backup)
+        add_command = ["cell", "add", "east-a", "--region", "east", "--hosts", "east0=127.0.0.3"]
+        run_sigedge(*add_command, "--partner", "cell-0", "--no-wait", "--dir", plan)
+        east = start_host("east0", timeout_s=3)
+        east.supervisor.wait_for_log("the start is incomplete")
+        east.load_nodes()
+        assert not east.proxies[0].is_ready()
+
+        run_sigedge("cell", "add", "east-a", "--dir", plan)
+        assert east.proxies[0].is_ready()
+        result = run_sigedge("flow", "show", REVOKED_IDENTITY, "--dir", plan)
+        assert result.stdout.startswith(f"{REVOKED_IDENTITY} is revoked.")
+
+        def is_backup_refused():
+            result = run_sigedge("flow", "revoke", "bob", "--dir", backup, expected_status=None)
+            return result.returncode == 1 and "has cell 1, which this plan lacks" in result.stderr
+
+        wait_until(is_backup_refused, "cell 0 has the records of cell 1")
+        assert "this plan lacks" in run_sigedge(*add_command, "--dir", backup, expected_status=1).stderr

@@ -116,3 +116,17 @@ def test_plan_without_cells_can_leave_all_proxies_outside(tmp_path):
     assert "cell-0 would have no planned proxy" in result.stderr
     assert "every proxy" not in run_sigedge(*command).stderr
     assert 'proxies = ["localhost:7400"]' in (tmp_path / "agent.toml").read_text()
+
+
+def test_revocation_without_etcd_is_not_confirmed_for_unplanned_proxies(start_cluster, ports):
+    cluster = start_cluster(proxies=1)
+    prefix = issue_shared_credential(cluster, "proxy:pool-*")
+    start_unplanned_node(cluster, ports, "proxy:pool-a", prefix)
+    wait_until(lambda: cluster.proxies[0].get_metric("sigedge_known_proxies") == 2, "it is known")
+    cluster.nodes["control:0"].kill()
+    result = cluster.run_admin_command(
+        "flow", "revoke", IDENTITY, "--timeout-s", 1, expected_status=1
+    )
+    assert "the proxies outside the plan" in result.stderr
+    result = cluster.run_admin_command("flow", "show", IDENTITY)
+    assert "only the plan's nodes were asked" in result.stderr

@@ -85,6 +85,54 @@ TEST_F(TlsTest, ExchangesDataAndExportsEqualKeys) {
   EXPECT_TRUE(server_->is_closed_by_peer());
 }
 
+TEST_F(TlsTest, AcceptsAnotherCellOnlyWithTheSameRoleOnAListedProtocol) {
+  server_options_ = {.peer_roles = {NodeRole::kProxy, NodeRole::kStore},
+                     .alpn = "test/1",
+                     .fallback_alpns = {"cells/1"},
+                     .cross_cell_alpns = {"cells/1"}};
+  client_options_.cross_cell_alpns = {"test/1", "cells/1"};
+  const auto connect_node = [&](const std::string& alpn, const std::string& names) {
+    client_options_.alpn = alpn;
+    run_handshake(directory_.issue_certificate("node", {names}));
+    return server_->is_established();
+  };
+  const std::string other_proxy = "URI:sigedge://proxy/proxy:3,URI:sigedge-cell://cell-1";
+  ASSERT_TRUE(connect_node("cells/1", other_proxy));
+  EXPECT_EQ(server_->get_peer().cell_id, 1);
+  EXPECT_FALSE(connect_node("test/1", other_proxy));
+  EXPECT_THAT(server_result_, FailsWith(R"(cell of "proxy:3" is 1, expected 0)"));
+  EXPECT_FALSE(connect_node("cells/1", "URI:sigedge://store/store:3,URI:sigedge-cell://cell-1"));
+  EXPECT_TRUE(connect_node("test/1", "URI:sigedge://store/store:0,URI:sigedge-cell://cell-0"));
+}
+
+TEST_F(TlsTest, RejectsAnAmbiguousCell) {
+  for (const std::string cell :
+       {"cell-256", "cell-01", "west", "cell-0,URI:sigedge-cell://cell-1"}) {
+    const TlsFiles files = directory_.issue_certificate(
+        "node", {"URI:sigedge://proxy/proxy:3,URI:sigedge-cell://" + cell});
+    EXPECT_THAT(TlsContext::load(files), FailsWith("expected one sigedge-cell://cell-ID"));
+  }
+}
+
+TEST_F(TlsTest, SharedCertificateProvesOnlyTheNamesOfItsPattern) {
+  server_options_.peer_roles = {NodeRole::kStore};
+  client_options_.server_name.clear();
+  TlsFiles files = directory_.issue_certificate("node", {"URI:sigedge://store/store:a-*"});
+  files.node_name = "store:a-1";
+  run_handshake(files);
+  ASSERT_THAT(server_result_, Succeeds());
+  EXPECT_EQ(server_->get_peer().identity, "store:a-1");
+  files.node_name = "store:0";
+  run_handshake(files);
+  EXPECT_THAT(server_result_, FailsWith(R"(node name is "store:a-*", expected "store:0")"));
+  server_context_->exclude_nodes({"store:a-*"});
+  for (const char* name : {"store:a-2", ""}) {
+    files.node_name = name;
+    run_handshake(files);
+    EXPECT_THAT(server_result_, FailsWith("is excluded"));
+  }
+}
+
 TEST_F(TlsTest, AcceptsRsaChainSavedWithByteOrderMarksAndCrlf) {
   directory_.issue_certificate("intermediate", {.is_authority = true, .lifetime_days = 2});
   TlsFiles files = directory_.issue_certificate(
