@@ -21,6 +21,7 @@ SCENARIO = """
 run = {{duration_s = {duration_s}}}
 phones = {{count = {phone_count}, keepalive_interval_s = 10}}
 traffic = {{uplink_per_s = {rate}, downlink_per_s = {rate}, zipf_exponent = 0}}
+generator = {{connect_concurrency = 16}}
 [cluster]
 regions = {region_count}
 cells_per_region = {cells_per_region}

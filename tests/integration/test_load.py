@@ -118,7 +118,6 @@ def test_phones_of_paused_region_become_guests_without_a_handshake(tmp_path):
     min_guests = 45
     """, duration_s=12)
     text = scenario.read_text().replace("churn_per_s = 3, ", "")
-    text = text.replace("downlink_per_s = 60", "downlink_per_s = 0")
     scenario.write_text(text.replace("zones =", "regions = 2, zones ="))
     report = run_scenario(scenario)
     assert report["passed"] and report["handshakes_established"] == 90
@@ -361,3 +360,17 @@ def test_hosts_inject_their_own_faults_and_report_their_usage(tmp_path, ports):
     assert min(usage["cpus"]["user"], usage["sent_packets_per_s"]) > 0
     assert usage["thread_cpus"]["generator/load-phones"] > 0
     assert 0 < report["connect_times_s"]["phones"]["p50"] <= report["connect_s"]
+
+
+def test_host_refuses_a_network_without_the_delay_between_regions(tmp_path, ports):
+    scenario = write_scenario(tmp_path, "")
+    scenario.write_text(scenario.read_text().replace("zones =", "regions = 2, zones ="))
+    plan = tmp_path / "plan"
+    run_command(SIGEDGE_LOAD, "plan", scenario, "--dir", plan, "--cores", ports.allocate_address(),
+                "--hosts", "west=127.0.0.1/cell:0,east=127.0.0.2/cell:1",
+                "--base-port", ports.allocate_base_port())
+    result = run_command(SIGEDGE_LOAD, "host", scenario, "--dir", plan, "--host", "west",
+                         "--start-time", time.time() + 120, "--output", tmp_path / "west.record",
+                         expected_status=2)
+    shutil.rmtree(plan / "data")
+    assert "expected 80 ms (cluster.region_rtt_ms)" in result.stderr

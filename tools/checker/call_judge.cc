@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/promise_bounds.h"
 #include "protocol/timing.h"
 
 namespace sigedge::checker {
@@ -55,6 +56,16 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
             .may_fail = true,
             .may_reach_two_core_nodes = may_change_core_node};
   }
+  if (std::ranges::any_of(
+          call.cell_blackouts[call.failed_receiver_index],
+          [&](const Interval& blackout) { return blackout.overlaps(transaction); })) {
+    return {.name = "to_phone_of_lost_cell",
+            .may_fail = true,
+            .may_stay_open =
+                has_fault({transaction.start - recovery_time, transaction.end + round_trip_time},
+                          call.core_nodes.any() ? call.core_nodes : ~CoreNodeSet()),
+            .may_reach_two_core_nodes = may_change_core_node};
+  }
   if (call.callee_state == CalleeState::kClosed) {
     if (has_fault({call.placed_at - timing::kMaxTakeoverDelay, call.final_response_at})) {
       return {.name = "to_closed_phone_in_takeover", .max_voicemail_delay = 7s};
@@ -91,6 +102,15 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
     group.name = "established_at_fault";
   }
   return group;
+}
+
+// Returns how long the INVITE waited for the caller to reach the other cell, up to P2's bound.
+Duration measure_move_time(const CallHistory& call) {
+  for (const Interval& blackout : call.cell_blackouts.front()) {
+    if (blackout.overlaps({call.placed_at, call.placed_at}))
+      return std::min(blackout.end - call.placed_at, kDeliveryBound);
+  }
+  return 0s;
 }
 
 void add_call_violation(const CallHistory& call, const std::string& rule,
@@ -164,8 +184,9 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
     statistics.ring_delay.add_value(delay);
     bin.added_delay.add_value(delay, kTimeSeriesPrecisionBits);
     if (!group.may_ring_late) {
-      check_delay(call, "added delay until ringing", delay - call.stalled_time,
-                  expectations.max_ring_delay, record);
+      check_delay(call, "added delay until ringing",
+                  delay - call.stalled_time - measure_move_time(call), expectations.max_ring_delay,
+                  record);
     }
   }
   if (call.has_reached_voicemail) {

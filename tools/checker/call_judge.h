@@ -21,7 +21,9 @@ struct CallHistory {
   std::array<std::uint32_t, 2> phone_indexes{};  // Of the caller and the callee.
   CalleeState callee_state = CalleeState::kOnline;
   std::vector<Interval> link_outages;  // Of either party, unless it is never online.
-  Duration caller_delay{};             // One way, as is `callee_delay`.
+  // Of the caller and the callee: the periods without a route after the loss of a cell.
+  std::array<std::vector<Interval>, 2> cell_blackouts;
+  Duration caller_delay{};  // One way, as is `callee_delay`.
   Duration callee_delay{};
   Duration
       stalled_time{};  // Of its set-up, while a node was paused or isolated without a CallFault.
@@ -36,6 +38,7 @@ struct CallHistory {
   // From the request until the failure, of the earliest transaction after the initial INVITE's
   // that failed. Not set if the INVITE, its CANCEL or its ACK failed.
   std::optional<Interval> failed_later_transaction;
+  std::size_t failed_receiver_index = 1;  // Of that request in `phone_indexes`, or else the callee.
 
   CellSet cells;  // The homes and serving cells of the parties, when it was placed.
   bool is_placed_in_overload = false;  // Of a gateway, or of both proxies of one party.

@@ -4,7 +4,6 @@
 
 #include <cmath>
 #include <functional>
-#include <ranges>
 
 namespace sigedge::checker {
 
@@ -18,7 +17,7 @@ void check_copies(RunRecord& record) {
   }
   absl::c_sort(copies);
   for (const Fingerprint flow : record.copied_flows.values) {
-    const std::size_t count = std::ranges::equal_range(copies, flow).size();
+    const std::size_t count = absl::c_upper_bound(copies, flow) - absl::c_lower_bound(copies, flow);
     if (count >= 2) continue;
     record.add_violation("Partner: a record is on too few of the partner's disks",
                          fmt::format("{} copies, expected at least 2", count));
@@ -51,7 +50,7 @@ CellPeaks measure_cell_peaks(const RunDescription& description, const RunRecord&
   // A bin's sample is taken after its end.
   const std::int64_t bin_count = std::max<std::int64_t>(end / record.bin_width - 1, 0);
   for (const auto& [role, bins] : record.resources_by_role) {
-    for (const ResourceBin& bin : bins | std::views::take(bin_count))
+    for (const ResourceBin& bin : std::span(bins).first(std::min(bin_count, std::ssize(bins))))
       peaks.copy_lag_s = std::max(peaks.copy_lag_s, bin.copy_lag_s);
   }
   return peaks;

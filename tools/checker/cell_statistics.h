@@ -17,8 +17,8 @@ struct CellCensus {
   [[nodiscard]] std::uint64_t count_guests() const;
 };
 
-// A phone is unaffected until a node of its flow's home has a fault, other than an overload or a
-// cut between regions.
+// A phone whose flow is of its own region is unaffected until a node of its flow's home has a
+// fault, other than an overload or a cut between regions.
 struct CellStatistics {
   Histogram unaffected_added_delay;
   std::uint64_t unaffected_undelivered_count = 0;

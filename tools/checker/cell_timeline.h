@@ -93,6 +93,7 @@ class CellTimeline {
   [[nodiscard]] bool is_lost(const Interval& interval) const {
     return has_overlap(losses_, interval);
   }
+  [[nodiscard]] const std::vector<Interval>& get_losses() const { return losses_; }
   // Returns whether, by `time`, a node has had a fault that this cell's phones may notice. An
   // overload is none, because guests can cause it.
   [[nodiscard]] bool has_had_fault(RunTime time) const { return first_fault_time_ <= time; }

@@ -3,7 +3,8 @@
 namespace sigedge::checker {
 
 void ConnectionLedger::start_waiting(std::uint32_t phone_index, RunTime now) {
-  waits_[phone_index] = {now, record_.counters[Counter::kHandshakesEstablished]};
+  waits_[phone_index] = {now, record_.counters[Counter::kHandshakesEstablished],
+                         routes_.get_cells(phone_index).home};
 }
 
 void ConnectionLedger::record_refusal(std::uint32_t phone_index, RunTime retry_at) {
@@ -15,25 +16,25 @@ void ConnectionLedger::record_refusal(std::uint32_t phone_index, RunTime retry_a
 }
 
 void ConnectionLedger::stop_waiting(std::uint32_t phone_index, RunTime now) {
-  if (const auto entry = waits_.extract(phone_index))
-    judge_wait(phone_index, {entry.mapped().start, now});
+  if (const auto entry = waits_.extract(phone_index)) judge_wait(phone_index, entry.mapped(), now);
 }
 
 void ConnectionLedger::finish_run(RunTime now) {
   for (const auto& [phone_index, wait] : std::exchange(waits_, {}))
-    judge_wait(phone_index, {wait.start, now});
+    judge_wait(phone_index, wait, now);
 }
 
-void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Interval& wait) {
+void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Wait& wait, RunTime now) {
   const RunTime deadline = routes_.extend_by_link_outages(
-      phone_index, {wait.start, routes_.get_timeline().compute_connect_deadline(
-                                    routes_.get_cells(phone_index).home, wait.start)});
-  if (wait.end <= deadline) return;
+      phone_index,
+      {wait.start, routes_.get_timeline().compute_connect_deadline(wait.cell_index, wait.start)});
+  if (now <= deadline) return;
   record_.add_phone_violation(
       "P6: a phone got no working flow in time",
-      {phone_index, wait,
+      {phone_index,
+       {wait.start, now},
        fmt::format("phone {} waited from {:.1f} to {:.1f} s, expected at most {:.1f} s",
-                   phone_index, to_seconds(wait.start), to_seconds(wait.end),
+                   phone_index, to_seconds(wait.start), to_seconds(now),
                    to_seconds(deadline - wait.start))});
 }
 

@@ -23,9 +23,10 @@ class ConnectionLedger {
   struct Wait {
     RunTime start;
     std::uint64_t established_count = 0;  // Of all phones, when the wait was recorded.
+    std::uint8_t cell_index = 0;          // The home of its previous flow.
   };
 
-  void judge_wait(std::uint32_t phone_index, const Interval& wait);
+  void judge_wait(std::uint32_t phone_index, const Wait& wait, RunTime now);
 
   RunRecord& record_;
   const RouteLedger& routes_;

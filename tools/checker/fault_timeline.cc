@@ -6,6 +6,11 @@
 #include "protocol/trunk_messages.h"
 
 namespace sigedge::checker {
+namespace {
+
+constexpr Duration kMaxGrantDelay = 500ms;
+
+}  // namespace
 
 FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults)
     : topology_(topology), faults_(std::move(faults)) {
@@ -77,8 +82,9 @@ bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) 
 }
 
 std::optional<RunTime> FaultTimeline::find_ongoing_outage() const {
-  for (std::uint8_t index = 0; index < cells_.size(); ++index) {
-    const CellTimeline& cell = select_cell({index, index}, {kNever - 1s, kNever});
+  for (std::size_t index = 0; index < cells_.size(); ++index) {
+    const auto home = static_cast<std::uint8_t>(index);
+    const CellTimeline& cell = select_cell({home, home}, {kNever - 1s, kNever});
     if (const std::optional<RunTime> start = cell.find_ongoing_outage()) return start;
   }
   return std::nullopt;
@@ -108,6 +114,7 @@ bool FaultTimeline::are_regions_cut(std::size_t first_region, std::size_t second
 }
 
 RunTime FaultTimeline::compute_connect_deadline(std::uint8_t cell_index, RunTime time) const {
+  if (const auto deadline = find_replacement_deadline(cell_index, time)) return *deadline;
   const Interval attempt{time, time + timing::kHandshakeTimeout};
   return std::min(
       cells_[cell_index].compute_connect_deadline(time),
@@ -126,6 +133,20 @@ RunTime FaultTimeline::compute_copy_deadline(std::size_t cell_index, RunTime tim
       deadline = std::max(deadline, end + kRecoveryTime + topology_.max_copy_lag);
   }
   return std::min(deadline, kNever);
+}
+
+std::optional<RunTime> FaultTimeline::find_replacement_deadline(std::size_t cell_index,
+                                                                RunTime time) const {
+  const std::optional<std::size_t> partner = topology_.find_partner(cell_index);
+  if (!partner) return std::nullopt;
+  const RunTime copy_deadline = compute_copy_deadline(cell_index, time);
+  for (const Interval& loss : cells_[cell_index].get_losses()) {
+    // A grant can be in flight at the loss.
+    if (loss.start < time - kMaxGrantDelay || loss.start >= copy_deadline) continue;
+    return cells_[*partner].compute_connect_deadline(
+        loss.start + get_abandonment_time(topology_.keepalive_interval));
+  }
+  return std::nullopt;
 }
 
 }  // namespace sigedge::checker

@@ -52,6 +52,9 @@ class FaultTimeline {
   [[nodiscard]] RunTime compute_connect_deadline(std::uint8_t cell_index, RunTime time) const;
   // Returns by when the partner has a record that the cell stored at `time`; kNever without one.
   [[nodiscard]] RunTime compute_copy_deadline(std::size_t cell_index, RunTime time) const;
+  // If the cell was lost before that deadline, returns by when the phone has a new flow.
+  [[nodiscard]] std::optional<RunTime> find_replacement_deadline(std::size_t cell_index,
+                                                                 RunTime time) const;
 
  private:
   Topology topology_;

@@ -6,18 +6,12 @@
 
 namespace sigedge::checker {
 
-HomeLedger::HomeLedger(std::size_t phone_count, std::vector<CellWeights> weights, RunRecord& record,
-                       RouteLedger& routes)
-    : weights_(std::move(weights)),
-      record_(record),
-      routes_(routes),
-      establishment_times_(routes.get_timeline().get_topology().get_cell_count() > 1 ? phone_count
-                                                                                     : 0) {}
+HomeLedger::HomeLedger(std::vector<CellWeights> weights, RunRecord& record, RouteLedger& routes)
+    : weights_(std::move(weights)), record_(record), routes_(routes) {}
 
 void HomeLedger::record_flow(std::uint32_t phone_index, std::size_t region_index, RunTime now) {
-  if (establishment_times_.empty()) return;
-  now = std::max<RunTime>(now, -1ms);
-  establishment_times_[phone_index] = std::chrono::ceil<std::chrono::milliseconds>(now);
+  if (weights_.front().weights.size() == 1) return;
+  now = std::max<RunTime>(now, 0s);
   const std::size_t home = routes_.get_cells(phone_index).home;
   const Interval handshake{now - timing::kHandshakeTimeout, now};
   const auto add_violation = [&](const std::string& rule) {
@@ -35,8 +29,8 @@ void HomeLedger::record_flow(std::uint32_t phone_index, std::size_t region_index
 }
 
 void HomeLedger::record_rehandshake(std::uint32_t phone_index, RunTime now) {
-  if (establishment_times_.empty()) return;
-  const RunTime established_at = establishment_times_[phone_index];
+  if (weights_.front().weights.size() == 1) return;
+  const RunTime established_at = routes_.get_establishment_time(phone_index);
   const RunTime lost_at = routes_.find_route_loss_time(phone_index, now);
   record_.cells.abandoned_flow_ages.add_value(lost_at - established_at);
   const FaultTimeline& timeline = routes_.get_timeline();

@@ -15,8 +15,7 @@ struct CellWeights {
 class HomeLedger {
  public:
   // The references must outlive the ledger. `weights` is ordered by time.
-  HomeLedger(std::size_t phone_count, std::vector<CellWeights> weights, RunRecord& record,
-             RouteLedger& routes);
+  HomeLedger(std::vector<CellWeights> weights, RunRecord& record, RouteLedger& routes);
 
   // Call it after RouteLedger::record_flow().
   void record_flow(std::uint32_t phone_index, std::size_t region_index, RunTime now);
@@ -31,8 +30,6 @@ class HomeLedger {
   std::vector<CellWeights> weights_;
   RunRecord& record_;
   RouteLedger& routes_;
-  // Empty with one cell. Times before the run count as 0.
-  std::vector<std::chrono::duration<std::int32_t, std::milli>> establishment_times_;
 };
 
 }  // namespace sigedge::checker

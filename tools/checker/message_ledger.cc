@@ -435,6 +435,7 @@ bool MessageLedger::crosses_region_cut(const Entry& entry, const FaultTimeline& 
 
 bool MessageLedger::is_unaffected(const Entry& entry, const FaultTimeline& timeline) const {
   return timeline.get_topology().get_cell_count() > 1 && !entry.is_excluded &&
+         timeline.get_topology().get_cell_region(entry.cells.home) == entry.message.phone_region &&
          !timeline.get_cell(entry.cells.home)
               .has_had_fault(entry.message.scheduled_at + kDeliveryBound) &&
          !crosses_region_cut(entry, timeline);

@@ -21,6 +21,7 @@ struct SentMessage {
   std::uint32_t phone_index = 0;
   std::uint32_t size = 0;
   Direction direction = Direction::kUplink;
+  std::uint8_t phone_region = 0;
   std::uint8_t core_region = 0;  // Whose core sends a downlink message, unless that has failed.
 };
 

@@ -19,6 +19,11 @@ constexpr Duration get_third_route_time(Duration keepalive_interval) {
   return 5 * keepalive_interval;
 }
 
+// The time until a phone whose record no working cell has starts a handshake.
+constexpr Duration get_abandonment_time(Duration keepalive_interval) {
+  return 60s + 3 * keepalive_interval;
+}
+
 // P8: a phone's packets other than fragments and acknowledgements.
 inline constexpr double kPacketsPerInterval = 3.5;
 inline constexpr int kPacketBurst = 10;

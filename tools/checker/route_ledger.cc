@@ -61,6 +61,7 @@ void RouteLedger::record_flow(std::uint32_t phone_index, RunTime now,
     ++record_.get_nearest_bin(now).move_count;
   record_flow_end(phone_index, now);
   phone.cells = {home, home};
+  phone.established_at = to_compact_time(now);
   phone.has_flow = true;
   phone.cause = kNewFlow;
   phone.listed_proxies = listed_proxies;
@@ -187,6 +188,17 @@ void RouteLedger::finish_run(RunTime now) {
     if (phone.repair_event != kNoIndex && phone.route_count < topology_.get_message_route_count())
       ++record_.takeover_by_event[phone.repair_event].unrepaired_count;
   }
+}
+
+std::vector<Interval> RouteLedger::list_cell_blackouts(std::uint32_t phone_index) {
+  update_phone(phone_index, now_);
+  std::vector<Interval> intervals;
+  for (const Blackout& blackout : blackouts_[phone_index]) {
+    const auto [start, end] = blackout.interval;
+    if (const CellTimeline* const cell = find_other_cell(blackout))
+      intervals.push_back({start, std::min(end, cell->compute_second_route_deadline(start))});
+  }
+  return intervals;
 }
 
 RunTime RouteLedger::find_route_loss_time(std::uint32_t phone_index, RunTime now) {
@@ -325,7 +337,7 @@ void RouteLedger::expire_mappings(std::uint32_t phone_index, RunTime now) {
 void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
                                      MissingRouteCause cause) {
   PhoneState& phone = phones_[phone_index];
-  if (topology_.region_count > 1) update_serving_cell(phone_index, now);
+  if (topology_.region_count > 1) update_serving_cell(phone_index, now, cause);
   const int count = count_working_routes(phone, phone.cells.serving);
   if (count == phone.route_count) return;
   const bool is_loss = count < phone.route_count;
@@ -363,7 +375,8 @@ void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
   }
 }
 
-void RouteLedger::update_serving_cell(std::uint32_t phone_index, RunTime now) {
+void RouteLedger::update_serving_cell(std::uint32_t phone_index, RunTime now,
+                                      MissingRouteCause cause) {
   PhoneState& phone = phones_[phone_index];
   const auto other = static_cast<std::uint8_t>(
       phone.cells.is_guest() ? phone.cells.home : *topology_.find_partner(phone.cells.home));
@@ -371,7 +384,8 @@ void RouteLedger::update_serving_cell(std::uint32_t phone_index, RunTime now) {
     return;
   phone.cells.serving = other;
   if (phone.route_count > 0) {
-    ++record_.get_nearest_bin(now).move_count;
+    // A shard learns of a proxy's return late, and then of all the moves since.
+    if (cause != kProxyDrain) ++record_.get_nearest_bin(now).move_count;
     return;
   }
   // The phone has given up the other cell's routes, so the end of a pause does not restore them.
@@ -418,8 +432,12 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
   if (now <= due_time) return;
 
   const CellTimeline& cell = timeline_->select_cell(phone.cells, {start, due_time});
-  const RunTime postponed = is_third ? cell.compute_third_route_deadline(start, backlog_time_)
-                                     : cell.compute_second_route_deadline(start, backlog_time_);
+  RunTime postponed = is_third ? cell.compute_third_route_deadline(start, backlog_time_)
+                               : cell.compute_second_route_deadline(start, backlog_time_);
+  if (phone.route_count == 0) {
+    postponed = timeline_->find_replacement_deadline(phone.cells.home, phone.established_at)
+                    .value_or(postponed);
+  }
   const Duration loss_delay = kFirstLossDelay * ((1 << phone.control_loss_count) - 1);
   const RunTime deadline = extend_by_link_outages(phone_index, {start, postponed + loss_delay});
   const bool is_overtaken =
@@ -445,8 +463,10 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
 
 void RouteLedger::add_blackout(std::uint32_t phone_index, RunTime now) {
   PhoneState& phone = phones_[phone_index];
-  Blackout blackout{
-      .interval = {now}, .listed_proxies = phone.listed_proxies, .cells = phone.cells};
+  Blackout blackout{.interval = {now},
+                    .listed_proxies = phone.listed_proxies,
+                    .cells = phone.cells,
+                    .established_at = phone.established_at};
   for (const Route& route : phone.routes) {
     if (route.has_mapping && (route.is_validated || route.is_crashed))
       blackout.lost_proxies.push_back(route.proxy_index);
@@ -463,9 +483,14 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
     return end > start && flight.overlaps({start, end});
   };
 
-  const CellTimeline& cell =
-      timeline_->select_cell(blackout.cells, {start, start + kDeliveryBound});
-  const bool must_move = &cell != &timeline_->get_cell(blackout.cells.serving);
+  const CellTimeline* const other_cell = find_other_cell(blackout);
+  const bool must_move = other_cell != nullptr;
+  const CellTimeline& cell = must_move ? *other_cell : timeline_->get_cell(blackout.cells.serving);
+  if (must_move &&
+      covers_flight(
+          timeline_->find_replacement_deadline(blackout.cells.home, blackout.established_at)
+              .value_or(start)))
+    return Exemption::kNoRecord;
   if (must_move && cell.has_overload(Role::kProxy, get_overload_window(flight.start)))
     return Exemption::kOverload;
 
@@ -490,6 +515,13 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
       end = std::min(end, failure->interval.end);
   }
   return covers_flight(end) ? std::optional(Exemption::kNoOpenRoute) : std::nullopt;
+}
+
+const CellTimeline* RouteLedger::find_other_cell(const Blackout& blackout) const {
+  const RunTime start = blackout.interval.start;
+  const CellTimeline& cell =
+      timeline_->select_cell(blackout.cells, {start, start + kDeliveryBound});
+  return &cell == &timeline_->get_cell(blackout.cells.serving) ? nullptr : &cell;
 }
 
 RouteLedger::Route* RouteLedger::find_route(PhoneState& phone, std::size_t proxy_index) {

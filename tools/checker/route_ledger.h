@@ -67,6 +67,12 @@ class RouteLedger {
   [[nodiscard]] PhoneCells get_cells(std::uint32_t phone_index) const {
     return phones_[phone_index].cells;
   }
+  [[nodiscard]] RunTime get_establishment_time(std::uint32_t phone_index) const {
+    return phones_[phone_index].established_at;
+  }
+  // Returns the periods in which the phone had no route because its cell was lost, each at most
+  // until P2 promises it one in the other cell.
+  [[nodiscard]] std::vector<Interval> list_cell_blackouts(std::uint32_t phone_index);
   // Returns since when the phone has had no working route, or `now` if it has one.
   [[nodiscard]] RunTime find_route_loss_time(std::uint32_t phone_index, RunTime now);
   [[nodiscard]] int count_routes(std::uint32_t phone_index, RunTime now);
@@ -102,6 +108,7 @@ class RouteLedger {
   struct PhoneState {
     std::array<Route, 6> routes;  // The least recently used is replaced.
     CompactTime mapping_timeout{};
+    CompactTime established_at{};
     CompactTime repair_start{};
     std::uint32_t applied_change_count = 0;
     ListedProxies listed_proxies;
@@ -140,6 +147,7 @@ class RouteLedger {
     absl::InlinedVector<std::uint16_t, 4> lost_proxies;
     ListedProxies listed_proxies;
     PhoneCells cells;
+    RunTime established_at;
   };
 
   void read_proxy_changes(RunTime now);
@@ -153,7 +161,7 @@ class RouteLedger {
   // Counts the routes again. `cause` applies if there are fewer.
   void update_route_count(std::uint32_t phone_index, RunTime now, MissingRouteCause cause);
   // A message's routes are in one cell, so the phone is in the one in which it has most.
-  void update_serving_cell(std::uint32_t phone_index, RunTime now);
+  void update_serving_cell(std::uint32_t phone_index, RunTime now, MissingRouteCause cause);
   [[nodiscard]] int count_working_routes(const PhoneState& phone, std::size_t cell_index) const;
   // Returns the number of routes at which the repair of a phone with `route_count` ends.
   [[nodiscard]] int get_repair_goal(int route_count) const;
@@ -163,6 +171,9 @@ class RouteLedger {
   [[nodiscard]] std::optional<Exemption> find_exemption(const Blackout& blackout,
                                                         Direction direction,
                                                         const Interval& flight) const;
+  // Returns nullptr unless the blackout is due to the loss of a cell, and another can serve the
+  // phone.
+  [[nodiscard]] const CellTimeline* find_other_cell(const Blackout& blackout) const;
   static Route* find_route(PhoneState& phone, std::size_t proxy_index);
 
   RunRecord& record_;

@@ -111,6 +111,7 @@ checker::CallHistory Call::get_history() const {
     history.unanswered_request = request->format_description() + " got no final response";
     if (history.failure.empty() && !request->is_initial()) {
       history.failed_later_transaction = {send_times_.at(*request), now_};
+      history.failed_receiver_index = request->sender == Party::kCaller ? 1 : 0;
     }
   }
   for (const Request& request : refused_requests_) {
@@ -261,7 +262,9 @@ void Call::send_response(Party sender, const sip::Message& request, sip::Status 
 void Call::record_failure(const Request& request, std::string_view description) {
   if (!history_.failure.empty()) return;
   history_.failure = description;
-  if (!request.is_initial()) history_.failed_later_transaction = {send_times_[request], now_};
+  if (request.is_initial()) return;
+  history_.failed_later_transaction = {send_times_[request], now_};
+  history_.failed_receiver_index = request.sender == Party::kCaller ? 1 : 0;
 }
 
 }  // namespace sigedge::load

@@ -88,7 +88,11 @@ checker::CellSet list_cells(const Event& event, const checker::Topology& topolog
 
 std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   std::vector<checker::CallFault> faults;
+  std::set<std::string> killed_regions;
   for (const Event& event : scenario.events) {
+    if (event.action == Action::kKill && event.target.starts_with("region:"))
+      killed_regions.insert(event.target);
+    if (event.is_restart() && killed_regions.erase(event.target) > 0) continue;  // It only returns.
     const bool is_limit =
         event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
     if (event.is_node_action() && event.action != Action::kAdd &&
@@ -214,6 +218,9 @@ void CallLane::finish_run() {
       std::ranges::copy(state_.routes.get_link_outages(phone_index),
                         std::back_inserter(history.link_outages));
     }
+    for (const std::size_t index : {0, 1})
+      history.cell_blackouts[index] =
+          state_.routes.list_cell_blackouts(history.phone_indexes[index]);
     history.is_placed_in_overload = is_placed_in_overload(history, state_);
     history.stalled_time = compute_stalled_time(history, state_.scenario);
     judge_call(history, faults, settings_.expectations, state_.record);

@@ -49,7 +49,7 @@ struct LaneState {
   checker::RunRecord record{scenario.duration};
   checker::RouteLedger routes{phone_count, scenario.topology, record};
   checker::MessageLedger messages{phone_count, record, routes, scenario.records_all_messages};
-  checker::HomeLedger homes{phone_count, list_cell_weights(scenario), record, routes};
+  checker::HomeLedger homes{list_cell_weights(scenario), record, routes};
   checker::ConnectionLedger connections{record, routes};
   checker::ControlRateChecker control_rates{phone_count, scenario.topology.keepalive_interval,
                                             record};

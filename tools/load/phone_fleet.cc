@@ -473,7 +473,11 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   if (transport == Transport::kUdp) {
     const NatDecision decision =
         phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
-    if (decision == NatDecision::kLostMapping) return record_loss(now, transit);
+    // The phone lets its mappings to a cell that it has left expire, which excuses nothing.
+    if (decision == NatDecision::kLostMapping &&
+        state_.scenario.topology.get_cell_index({Role::kProxy, transit.proxy_index}) ==
+            state_.routes.get_cells(transit.phone_index).serving)
+      return record_loss(now, transit);
     if (decision != NatDecision::kPass) return record_datagram(now, transit, /*is_lost=*/true);
   }
   const FlowState* const flow =

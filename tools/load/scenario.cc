@@ -237,7 +237,7 @@ checker::RunDescription describe_scenario(const Scenario& scenario) {
          {event.time, event.time + event.duration},
          (event.action == Action::kHandshakeFlood || event.action == Action::kReconnect) &&
              !event.targets_listeners(),
-         event.is_node_action()});
+         event.is_node_action() && event.action != Action::kSetWeight});
     description.may_repeat_writes |=
         event.action == Action::kPause || event.action == Action::kIsolate ||
         event.action == Action::kLimitPacketRate ||

@@ -88,7 +88,7 @@ void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
 
 void TrafficSource::send_checked_message(RunTime scheduled_at, Direction direction,
                                          std::uint32_t phone_index) {
-  const std::size_t phone_region = state_.get_phone_region(phone_index);
+  const std::uint8_t phone_region = state_.get_phone_region(phone_index);
   const std::uint8_t core_region =
       direction == Direction::kUplink ? phone_region : select_core_region(phone_region);
   const Duration core_delay = state_.scenario.topology.get_region_delay(core_region, phone_region);
@@ -98,6 +98,7 @@ void TrafficSource::send_checked_message(RunTime scheduled_at, Direction directi
        .phone_index = phone_index,
        .size = generate_size(),
        .direction = direction,
+       .phone_region = phone_region,
        .core_region = core_region});
   if (direction == Direction::kUplink) {
     fleet_.send_message(phone_index, index, make_message(index, 0));

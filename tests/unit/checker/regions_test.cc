@@ -79,7 +79,8 @@ class RegionsTest : public testing::Test {
                     std::optional<std::size_t> gateway_index = {}) {
     advance_to(time);
     const MessageIndex index = messages.record_send(
-        {time, 0s, phone_index, 500, gateway_index ? Direction::kDownlink : Direction::kUplink});
+        {time, 0s, phone_index, 500, gateway_index ? Direction::kDownlink : Direction::kUplink,
+         static_cast<std::uint8_t>(phone_index)});
     if (gateway_index) messages.record_gateway(index, *gateway_index);
     messages.record_rejection(index, time + 1s, /*is_not_sent=*/false);
   }
@@ -106,7 +107,7 @@ class RegionsTest : public testing::Test {
   RunRecord record{300s};
   RouteLedger routes{2, topology, record};
   MessageLedger messages{2, record, routes};
-  HomeLedger homes{2, {{-kNever, {1, 1, 1, 1, 1, 1}}, {50s, {1, 1, 1, 0, 1, 1}}}, record, routes};
+  HomeLedger homes{{{-kNever, {1, 1, 1, 1, 1, 1}}, {50s, {1, 1, 1, 0, 1, 1}}}, record, routes};
   std::array<std::set<std::uint16_t>, 2> contacted_proxies;
   RunTime now{};
   std::uint32_t epoch_hash = 0;
@@ -230,6 +231,23 @@ TEST_F(RegionsTest, OnlyFlowYoungerThanCopyLagMayBeReplaced) {
   add_cell_faults(1, {30s});
   homes.record_rehandshake(1, now);
   EXPECT_THAT(describe_violations(record), ElementsAre(StartsWith("Partner: a phone handshook")));
+}
+
+TEST_F(RegionsTest, FlowWithoutCopyMustBeReplacedAfterItsSilenceTimeout) {
+  advance_to(9s);
+  start_flow(0, 0);
+  add_cell_faults(0, {10s});
+  lose_message(175s, 0);
+  lose_message(176s, 0);
+  EXPECT_THAT(judge_messages(), name_lost_message("uplink message of phone 0 at 176.000 s"));
+  EXPECT_THAT(finish_run(now), testing::Contains(HasSubstr("expected at most 165.0 s")));
+  EXPECT_THAT(routes.list_cell_blackouts(0), ElementsAre(Interval{10s, 45s}));
+  EXPECT_THAT(routes.list_cell_blackouts(1), IsEmpty());
+}
+
+TEST_F(RegionsTest, NewPhoneOfLostCellMustGetAFlowElsewhere) {
+  add_cell_faults(0, {10s});
+  EXPECT_EQ(routes.get_timeline().compute_connect_deadline(0, 20s), 45s);
 }
 
 TEST_F(RegionsTest, RecordsNeedCopiesUnlessRegionsAreCut) {

@@ -125,6 +125,28 @@ TEST(CallTest, FaultInAnotherCellExcusesOnlyCallsOnItsCoreNodes) {
   EXPECT_TRUE(is_excused(lost_bye, {.time = 32s, .failed_core_nodes = 0b01, .cells = 0b100}));
 }
 
+TEST(CallTest, LostCellExcusesOnlyRequestsToAPhoneWithoutARoute) {
+  checker::CallHistory lost_bye = run_call(deliver_copies("BYE", 0));
+  lost_bye.failure = std::exchange(lost_bye.unanswered_request, "");
+  const auto has_violation = [&](std::vector<checker::Interval> caller,
+                                 std::vector<checker::Interval> callee) {
+    lost_bye.cell_blackouts = {std::move(caller), std::move(callee)};
+    return !judge_history(lost_bye).violations.empty();
+  };
+  EXPECT_FALSE(has_violation({}, {{30s, 33s}}));
+  EXPECT_TRUE(has_violation({{30s, 33s}}, {}));
+  EXPECT_TRUE(has_violation({}, {{20s, 31s}}));
+}
+
+TEST(CallTest, CallerOfLostCellHas5sToReachThePartner) {
+  checker::CallHistory history = run_call(deliver_copies("BYE", 1));
+  history.cell_blackouts.front() = {{5s, 20s}};
+  history.rang_at += 6s;
+  EXPECT_THAT(judge_history(history).violations, IsEmpty());
+  history.rang_at += 1ms;
+  EXPECT_THAT(judge_history(history).violations, testing::SizeIs(1));
+}
+
 TEST(CallTest, BriefPauseExcusesOnlyItsOwnDelay) {
   checker::CallHistory history = run_call(deliver_copies("BYE", 1));
   history.rang_at += 1400ms;

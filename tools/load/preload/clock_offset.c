@@ -5,6 +5,10 @@
 #include <time.h>
 #include <unistd.h>
 
+// These replace the functions of libc. OpenSSL reads the second.
+int read_clock(clockid_t clock_id, struct timespec* time) __asm__("clock_gettime");
+time_t read_seconds(time_t* result) __asm__("time");
+
 static long offset_s;
 
 __attribute__((constructor)) static void read_offset(void) {
@@ -12,16 +16,15 @@ __attribute__((constructor)) static void read_offset(void) {
   if (text != NULL) offset_s = strtol(text, NULL, 10);
 }
 
-int clock_gettime(clockid_t clock_id, struct timespec* time) {
+int read_clock(clockid_t clock_id, struct timespec* time) {
   const int result = (int)syscall(SYS_clock_gettime, clock_id, time);
   if (result == 0 && clock_id == CLOCK_REALTIME) time->tv_sec += offset_s;
   return result;
 }
 
-// OpenSSL reads this clock.
-time_t time(time_t* result) {
+time_t read_seconds(time_t* result) {
   struct timespec now;
-  clock_gettime(CLOCK_REALTIME, &now);
+  read_clock(CLOCK_REALTIME, &now);
   if (result != NULL) *result = now.tv_sec;
   return now.tv_sec;
 }
