@@ -2,8 +2,8 @@
 """Raises one proxy's load until it fails, for each number of workers.
 
 There are 12 keepalives for each message, as at a production proxy, but a cluster's only proxy
-answers every one. A load fails unless the checker passes, the proxy handles 95% of the keepalives,
-and the added delay's p99 is under 20 ms.
+answers every one. A load fails unless the proxy admits every phone, the checker passes, the proxy
+handles 95% of the keepalives, and the added delay's p99 is under 20 ms.
 """
 
 import argparse
@@ -53,7 +53,7 @@ def measure_load(executable: Path, worker_count: int, keepalives_per_s: int) -> 
             cwd=directory, capture_output=True, text=True, check=False)
         report_path = Path(directory, "report.json")
         if not report_path.exists():
-            print(f"{worker_count} x {keepalives_per_s // worker_count}: {result.stderr[-120:]}")
+            print(f"{worker_count} x {keepalives_per_s // worker_count}: {result.stderr[-120:]!r}")
             return False
         report = json.loads(report_path.read_text())
     points = [point["proxy"] for point in report["time_series"][WARM_UP_S:DURATION_S]]
