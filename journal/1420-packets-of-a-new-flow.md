@@ -57,3 +57,26 @@ get hints a sixth as long. If all are, hints are as in [1082](1082-retry-times-o
 
 A handshake now takes its phone's three round trips, and the proxy holds the connection for one of them. `connect_concurrency` counts only handshakes that wait for a proxy, so a scenario's value does not depend on its round trips.
 The emulation costs one packet that a real phone does not send: the kernel acknowledges the ServerHello while the generator holds the answer.
+
+Phones now handshake from the address of their UDP socket. With one socket, the limit per source address then admitted 200 a second, which went unnoticed for an hour, so local runs lift it too. And a redirect first freed its slot at once: all
+6,000 phones of a scenario with regions started together, and 5,812 were refused. Now none is.
+
+## Results
+
+`routes/reconnect-storm`, in one run, lost 17 of 104,050 messages instead of 132, duplicated 62 instead of 214, and peaked at 1.34 times the packets instead of 1.50. It still fails.
+
+**Twelve million phones connected in 212 s,** in one run at d55b49df with OpenSSL 3.5: half by 73 s, and 90% by 157 s. **The goal of 130 s is missed.**
+
+| Seconds | Flows/s | Refusals/s | A proxy's packets/s | Its idle CPUs, of 8 |
+|---|---|---|---|---|
+| About 10 to 30 | 88,000 | 5,600 | 81,000 | 2.1 |
+| 75 to 95 | 66,000 | 12,800 | 94,000 | 2.5 |
+| 160 to 180 | 36,000 | 17,400 | 100,000 | 3.5 |
+
+A flow took 20 packets. With the 140,000 packets/s at which most links saturated, filled to 85%, that needs 124 s. What lay between:
+
+- **A wave of saturation.** Proxy 13 refused, then 14, 15 and so on, around the whole list. A refused phone tried the next configured address, so that proxy got twice the handshakes, up to 9,000 refusals a second and 1 s of queue.
+  The earlier run shows the same pattern, where we had taken it for slow machines. Each phone now has its own order.
+- **The closed loop again.** The other proxies had equal rates and idle time, because the generator's slots sat in those queues: 385,000 attempts waited out the 3 s for a verdict. A slot is now freed after 0.5 s.
+
+Neither change has run at full size.
