@@ -59,7 +59,8 @@ A handshake now takes its phone's three round trips, and the proxy holds the con
 The emulation costs one packet that a real phone does not send: the kernel acknowledges the ServerHello while the generator holds the answer.
 
 Phones now handshake from the address of their UDP socket. With one socket, the limit per source address then admitted 200 a second, which went unnoticed for an hour, so local runs lift it too. And a redirect first freed its slot at once: all
-6,000 phones of a scenario with regions started together, and 5,812 were refused. Now none is.
+6,000 phones of a scenario with regions started together, and 5,812 were refused. Holding the slot through the redirect's round trips then limited 256 slots to 620 phones a second. The delays before an initial phone's ClientHello now count as past,
+and 128 slots connect about 1,400 a second with no refusal.
 
 ## Results
 

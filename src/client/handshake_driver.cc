@@ -28,10 +28,12 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
   // A real connection opens when the emulated one would be established. Without rivals, that waits
   // for the first flight too, which then shares a segment with the ACK.
   std::vector<Rival> attempts = list_attempts(proxy_address, std::move(rivals));
-  const int delay_count = attempts.size() > 1 ? 2 : access_.has_connected ? 0 : 3;
+  const int delay_count = attempts.size() > 1 ? 2 : 3;
   for (Rival& attempt : attempts)
     attempt.delay += delay_count * access_.get_one_way_delay(attempt.address);
-  race_.emplace(started_at_, attempts);
+  const Duration skipped_delay =
+      access_.is_started_early ? std::ranges::min(attempts, {}, &Rival::delay).delay : 0s;
+  race_.emplace(started_at_ - skipped_delay, attempts);
   streams_.resize(attempts.size());
   set_waiting(true);
   open_due_streams();
@@ -68,7 +70,7 @@ void HandshakeDriver::finish_race(std::size_t winner_index) {
   for (const std::size_t index : race_->end_race(winner_index)) {
     std::exchange(streams_[index], nullptr)->reset_on_destruction();
   }
-  delay_step(1, [this] { send_output(); });
+  delay_step(access_.is_started_early ? 0 : 1, [this] { send_output(); });
 }
 
 void HandshakeDriver::handle_data(ByteView data) {
@@ -101,11 +103,13 @@ void HandshakeDriver::finish_handshake(HandshakeResult result) {
     failure.attempt_index = winner_index_;
     result = std::move(failure);
   }
-  set_waiting(!result && !result.error().homes.empty());
-  delay_step(1, [this, on_result = std::move(on_result_), result = std::move(result)] {
-    set_waiting(false);
-    on_result(result);  // It may destroy this driver.
-  });
+  const bool is_redirect = !result && !result.error().homes.empty();
+  set_waiting(is_redirect);
+  delay_step(is_redirect && access_.is_started_early ? 0 : 1,
+             [this, on_result = std::move(on_result_), result = std::move(result)] {
+               set_waiting(false);
+               on_result(result);  // It may destroy this driver.
+             });
 }
 
 void HandshakeDriver::delay_step(int delay_count, net::Task step) {

@@ -13,8 +13,9 @@ struct EmulatedAccess {
   std::optional<IpAddress> source_ip;
   std::function<Duration(const SocketAddress& proxy_address)> get_one_way_delay =
       [](const SocketAddress&) { return Duration(); };
-  bool has_connected =
-      false;  // The delays of the SYN, its answer and the first flight have passed.
+  // The phone counts as having started so early that no delay precedes its ClientHello, not even
+  // that of a redirect. A race keeps the differences of its attempts.
+  bool is_started_early = false;
   // Optional. Invoked whenever the handshake starts or stops waiting for a proxy. The delays before
   // its first flight and after a redirect count as that, because no proxy has admitted it yet. A
   // wait counts for at most 500 ms.

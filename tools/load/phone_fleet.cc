@@ -144,8 +144,7 @@ void PhoneFleet::run_due_work(MonotonicTime now) {
   while (started_count_ < state_.phone_count && handshakes_.get_active_count() < concurrency &&
          started_count_ - ready_count_ < kConnectingPhonesPerHandshake * concurrency) {
     phones_[started_count_].nat = generate_nat();
-    start_client(started_count_);
-    ++started_count_;
+    start_client(started_count_++);
   }
 
   // A late generator must not cause retransmissions, which would make it later still. Uplink
@@ -361,8 +360,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
        .rivals = request.rivals,
        .access = {.source_ip = network_.get_ip(phone.nat.get_socket_index()),
                   .get_one_way_delay = get_one_way_delay,
-                  // A phone starts when a proxy could take its first flight.
-                  .has_connected = current_index_ == started_count_},
+                  .is_started_early = phone.client_generation == 0 && !has_had_flow},
        .identity = get_identity(current_index_),
        .options = {.instance = get_instance(current_index_),
                    .waits_for_verdict =
