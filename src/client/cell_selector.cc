@@ -47,12 +47,14 @@ void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
   const Duration delay =
       std::min(compute_backoff(Path{}.get_probe_timeout(), 2 * backoff_count_ - 2),
                context.round_period / (context.has_pending_messages ? 4 : 1));
-  // An admission check, which finds a flow that neither cell has, goes before later probes.
-  const int token_count = kTokensForAttempt + (backoff_count_ > 1 ? 1 : 0);
-  if ((backoff_count_ != 0 && !context.is_due(probed_at_ + delay)) ||
-      !context.try_spend(Priority::kNeeded, token_count)) {
-    return;
-  }
+  // The first probe may take any token. An admission check, which finds a flow that neither cell
+  // has, goes before the later ones.
+  const bool may_probe =
+      backoff_count_ == 0 ? context.try_spend(Priority::kPeriodic,
+                                              inputs.carrier.transport == Transport::kTcp ? 2 : 1)
+                          : context.is_due(probed_at_ + delay) &&
+                                context.try_spend(Priority::kNeeded, kTokensForAttempt + 1);
+  if (!may_probe) return;
   ++backoff_count_;
   is_returning_ = false;
   send_probe(context, inputs.carrier, traffic_class);
@@ -78,14 +80,15 @@ void CellSelector::send_probe(PathContext& context, Carrier carrier, TrafficClas
   probe_class_ = traffic_class;
 }
 
-// The answer shows that the phone's network works now, which it may not have before.
+// The answer shows that the phone's network works now, which it may not have before, and how fast.
 void CellSelector::check_own_cell(PathContext& context, Carrier carrier) {
   if (move_at_ == kNoDeadline) {
     const RouteIndexes ranked = rank_routes(context.routes);
     move_at_ = context.now;
     for (std::size_t rank = 0; rank < std::min(ranked.size(), kCheckedRouteCount); ++rank) {
       Route& route = context.routes[ranked[rank]];
-      move_at_ = std::max(move_at_, context.now + route.path.get_probe_timeout());
+      move_at_ =
+          std::max(move_at_, context.now + route.path.get_probe_timeout(answer_->round_trip));
       if (!context.try_spend(Priority::kPeriodic)) break;
       route.path.attempt_count = 1;
       context.output.send_keepalive(context.now, route, {carrier});
