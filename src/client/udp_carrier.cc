@@ -6,8 +6,8 @@ namespace sigedge::client {
 namespace {
 
 constexpr std::size_t kUdpBatchSize = 16;
-// Holds the fragments of several messages of the maximum size.
-constexpr int kUdpBufferSize = 1 << 20;
+// Holds both copies of 20 messages of the maximum size. It is a limit, and reserves no memory.
+constexpr int kUdpBufferSize = 4 << 20;
 
 }  // namespace
 

@@ -24,8 +24,8 @@ import java.util.function.LongSupplier;
  */
 public final class Client {
   private static final long MIN_LOOKUP_INTERVAL_US = 1_000_000;
-  // Holds both copies of several messages of the maximum size.
-  private static final int UDP_BUFFER_SIZE = 1 << 20;
+  // Holds both copies of 20 messages of the maximum size.
+  private static final int UDP_BUFFER_SIZE = 4 << 20;
   private static final int MAX_DATAGRAMS_PER_ITERATION = 64;
 
   private final LongSupplier nanosecondClock;
