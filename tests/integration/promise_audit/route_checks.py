@@ -15,6 +15,8 @@ from promise_audit.record import SECOND_ROUTE_S, THIRD_ROUTE_S, Effect
 
 Interval = tuple[float, float]
 
+ADDRESS_TOKEN_LIFETIME_S = 600
+
 
 class RouteSample(NamedTuple):
     """It holds until the next sample."""
@@ -27,9 +29,12 @@ class RouteSample(NamedTuple):
 @dataclass
 class _Path:
     """One proxy on one transport. It validates the phone's address in three datagrams of one epoch:
-    its own, the phone's answer, and its reply."""
+    its own, the phone's answer, and its reply. Until `token_end_time`, the grant's address token
+    replaces the first two for a phone that has the proxy's epoch."""
 
+    token_end_time: float
     epoch: str = ""
+    uplink_epoch: str = ""
     step_count: int = 0
     # The epoch at the proxy's latest failure, until the recovered proxy has sent a datagram.
     failed_epoch: str | None = None
@@ -37,11 +42,15 @@ class _Path:
 
     def record_packet(self, packet: Packet, nat_timeout_s: float, has_failed: bool) -> None:
         if not packet.is_downlink:
+            self.uplink_epoch = packet.epoch
             self.mapping_end_time = math.inf if packet.is_tcp else packet.time + nat_timeout_s
         if packet.size == MTU_PROBE_SIZE:
             return
         if packet.is_downlink:
-            has_answer = packet.epoch == self.epoch and self.step_count >= 2
+            has_answer = (
+                self.step_count >= 2 if packet.epoch == self.epoch
+                else packet.epoch == self.uplink_epoch and packet.time < self.token_end_time
+            )
             self.epoch, self.step_count = packet.epoch, 3 if has_answer else 1
             if not has_failed or packet.epoch != self.failed_epoch:
                 self.failed_epoch = None
@@ -79,7 +88,13 @@ def compute_route_history(record: NetworkRecord, link: AccessRecord) -> list[Rou
         *(time + link.nat_timeout_s for time in packets),
         *(time for interval, _ in outages for time in interval),
     }
-    paths: dict[tuple[str, bool], _Path] = collections.defaultdict(_Path)  # By IP and is_tcp.
+    token_end_time = 0.0
+    if not record.has_released_proxies and all(
+        link is not record.links[uri] for uri in record.released_phones
+    ):
+        token_end_time = min([link.packets[0].time + ADDRESS_TOKEN_LIFETIME_S, *move_times])
+    # By IP and is_tcp.
+    paths: dict[tuple[str, bool], _Path] = collections.defaultdict(lambda: _Path(token_end_time))
     history = [RouteSample(link.packets[0].time, frozenset(), frozenset())]
     for time in sorted(time for time in times if history[0].time <= time < record.end_time):
         if time in move_times:
