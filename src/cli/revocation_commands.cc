@@ -173,6 +173,18 @@ Result<> list_other_exclusions(cluster::Plan& plan, const std::string& excluded_
   return {};
 }
 
+// Returns an empty string for all cells. The plan does not know the cell of a pattern.
+std::string format_exposed_cells(const cluster::Plan& plan, const cluster::Node& node) {
+  if (node.role == cluster::Role::kGateway || net::is_name_pattern(node.name)) return "";
+  std::vector<std::string_view> names;
+  for (const cluster::CellOptions& cell : plan.options.cells) {
+    if (cell.id == node.cell_id ||
+        (node.role == cluster::Role::kProxy && cell.partner == node.cell_id))
+      names.emplace_back(cell.name);
+  }
+  return names.empty() ? "" : fmt::format(" with --cell {}", fmt::join(names, ","));
+}
+
 void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node,
                                  const cluster::Confirmation& confirmation) {
   const std::filesystem::path list_path =
@@ -196,8 +208,9 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
   } else if (node.role == cluster::Role::kControl) {
     fmt::print("- Replace it with `sigedge add control`.\n");
   } else {
-    fmt::print("- Rotate the cluster keys.\n");
+    fmt::print("- Rotate the cluster keys{}.\n", format_exposed_cells(plan, node));
   }
+  if (plan.has_cells()) fmt::print("- Distribute cells.toml to every cell.\n");
   if (node.role == cluster::Role::kGateway) {
     fmt::print("- Remove its address from the SIP core's configuration.\n");
   } else if (node.role == cluster::Role::kProxy || node.role == cluster::Role::kListener) {

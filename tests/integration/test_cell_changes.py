@@ -9,7 +9,7 @@ import tomllib
 import pytest
 
 from harness.cluster import Cluster
-from harness.processes import SIGEDGE, run_sigedge
+from harness.processes import SIGEDGE, ChildProcess, run_sigedge
 from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.takeover import find_serving_proxy
 from harness.traffic import RegisteredPhone
@@ -135,10 +135,9 @@ def test_cell_on_its_own_host_serves_only_once_it_has_the_revocations(tmp_path, 
         cleanup.callback(shutil.rmtree, tmp_path / "data")
 
         def start_host(name, **flags):
-            run_sigedge("cluster", "export", "--dir", plan, "--host", name, "--out", tmp_path / name)
-            host = Cluster(
-                tmp_path / name, ports, host=name, data_dir=tmp_path / "data" / name, **flags
-            )
+            directory = tmp_path / name
+            run_sigedge("cluster", "export", "--dir", plan, "--host", name, "--out", directory)
+            host = Cluster(directory, ports, host=name, data_dir=tmp_path / "data" / name, **flags)
             cleanup.callback(host.close)
             return host
 
@@ -163,4 +162,24 @@ def test_cell_on_its_own_host_serves_only_once_it_has_the_revocations(tmp_path, 
             return result.returncode == 1 and "has cell 1, which this plan lacks" in result.stderr
 
         wait_until(is_backup_refused, "cell 0 has the records of cell 1")
-        assert "this plan lacks" in run_sigedge(*add_command, "--dir", backup, expected_status=1).stderr
+        result = run_sigedge(*add_command, "--dir", backup, expected_status=1)
+        assert "this plan lacks" in result.stderr
+
+
+def test_destroyed_cell_is_removed_and_the_others_restart_without_it(start_cluster):
+    cluster = start_cluster(regions=3, proxies=2)
+    for node in cluster.get_cell_nodes(2):
+        node.kill()
+    cluster.run_admin_command("cell", "set", "cell-1", "--partner", "cell-0")
+    cluster.run_admin_command("cell", "remove", "cell-2", "--lost")
+    result = cluster.run_admin_command("exclude", "proxy:2")
+    assert "Rotate the cluster keys with --cell cell-0,cell-1." in result.stdout
+
+    cluster.close()
+    command = [SIGEDGE, "cluster", "up", "--dir", cluster.directory]
+    cluster.supervisor = ChildProcess(command, cluster.directory / "restart.log")
+    cluster.nodes.clear()
+    cluster.wait_until_started()
+    cluster.wait_until_healthy()
+    assert [cell["ready_nodes"] for cell in read_status(cluster)["cells"]] == [7, 6]
+    cluster.start_agent()

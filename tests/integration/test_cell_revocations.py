@@ -2,8 +2,12 @@
 
 import re
 
+import pytest
+
+from harness.library_phone import open_tcp_core
 from harness.preload import build_clock_prefix
 from harness.processes import run_sigedge
+from harness.sip_socket import Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
 
@@ -78,3 +82,33 @@ def test_restoration_readmits_no_flow_of_a_cell_whose_clock_is_ahead(start_clust
     cluster.start_agent(config_path=config_path)
     rows = cluster.run_admin_command("flow", "records", IDENTITY).stdout.splitlines()[2:]
     assert sorted(row.split()[-2] for row in rows) == ["revoked", "valid"]
+
+
+@pytest.mark.parametrize("is_home_lost_first", [False, True])
+def test_partner_serves_no_revoked_guest(start_cluster, ports, is_home_lost_first):
+    cluster = start_cluster(regions=2, proxies=1, core_transport="tcp", keepalive_interval_s=1)
+    cluster.set_only_home(0)
+    agents = [cluster.start_agent(identity) for identity in (IDENTITY, "sip:bob@sigedge.test")]
+    stores = cluster.get_cell_nodes(1, "store")
+    wait_until(
+        lambda: all(store.get_metric("sigedge_store_guest_records") == 2 for store in stores),
+        "the partner has both records",
+    )
+    with (
+        open_tcp_core(cluster) as core,
+        SipSocket(ports.allocate_address(), Peer(agents[0].address)) as revoked_phone,
+        SipSocket(ports.allocate_address(), Peer(agents[1].address)) as other_phone,
+    ):
+        if not is_home_lost_first:
+            cluster.run_admin_command("flow", "revoke", IDENTITY)
+        for node in cluster.get_cell_nodes(0):
+            node.kill()
+        if is_home_lost_first:
+            complete_transaction(revoked_phone, core, revoked_phone.make_request())
+            result = cluster.run_admin_command("flow", "revoke", IDENTITY, expected_status=1)
+            assert parse_cell_states(result.stdout)["cell-1"].startswith("applied")
+        request = revoked_phone.make_request()
+        revoked_phone.send_message(request)
+        complete_transaction(other_phone, core, other_phone.make_request())
+        with pytest.raises(TimeoutError):
+            core.receive_message(like=request, timeout_s=3)

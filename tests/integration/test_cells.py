@@ -116,8 +116,9 @@ def test_export_gives_a_cells_record_keys_to_its_partner_alone(tmp_path):
     )
 
     def list_exported_rings():
-        run_sigedge("cluster", "export", "--dir", plan, "--host", "edge2", "--out", tmp_path / "out")
-        return sorted(path.name for path in tmp_path.glob("out/credentials/*-keys*"))
+        directory = tmp_path / "out"
+        run_sigedge("cluster", "export", "--dir", plan, "--host", "edge2", "--out", directory)
+        return sorted(path.name for path in directory.glob("credentials/*-keys*"))
 
     own_rings = ["cell-2-keys.proxy.toml", "cluster-keys.gateway.toml"]
     assert list_exported_rings() == ["cell-1-keys.proxy.toml", *own_rings]
@@ -164,7 +165,8 @@ def test_keys_rotate_in_one_cell_or_in_all(start_cluster):
         return [node.get_metric("sigedge_active_key_id") for node in nodes]
 
     only_cell = ["--cell", "cell-1"]
-    assert rotate_keys(["add", *only_cell], ["activate", 2], ["remove", 1, *only_cell]) == [1, 1026, 1, 1]
+    commands = [["add", *only_cell], ["activate", 2], ["remove", 1, *only_cell]]
+    assert rotate_keys(*commands) == [1, 1026, 1, 1]
     assert rotate_keys(["add"], ["activate", 3], ["remove", 1], ["remove", 2]) == [3, 1027, 3, 3]
     assert cluster.run_admin_command("key", "list").stdout.splitlines() == [
         "cell-0: key 3: active", "cell-1: key 3: active",
@@ -176,7 +178,7 @@ def test_keys_rotate_in_one_cell_or_in_all(start_cluster):
     shutil.copy(backup_path, ring_path)
     for proxy in (home_proxy, partner_proxy):
         result = run_command(*proxy.command, "--check", expected_status=1)
-        assert "cell-1-keys.proxy.toml: all keys are older than the active key 1027" in result.stderr
+        assert f"{ring_path}: all keys are older than the active key 1027" in result.stderr
 
 
 def test_added_and_drained_nodes_keep_the_cell_map_true(start_cluster):

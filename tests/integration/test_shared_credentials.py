@@ -86,7 +86,8 @@ def test_commands_cover_nodes_that_share_a_certificate(pooled_cluster):
     result = cluster.run_admin_command("drain", "proxy:pool-c", "--json", expected_status=1)
     assert "or a running node" in json.loads(result.stdout)["error"]
     cluster.run_admin_command("flow", "revoke", IDENTITY)
-    assert "revoked" in run_sigedge("probe", "--config", agent.config_path, expected_status=1).stderr
+    result = run_sigedge("probe", "--config", agent.config_path, expected_status=1)
+    assert "revoked" in result.stderr
 
 
 def test_exclusion_of_a_pattern_rejects_every_holder(pooled_cluster, ports):
