@@ -83,7 +83,8 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
                     output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(),
                                                                     sent_at, std::move(results)}));
                   });
-  } else if (const auto* copy = std::get_if<CopyRequest>(&request.body)) {
+  } else if (const auto* copy = std::get_if<CopyRequest>(&request.body);
+             copy != nullptr && request.guest_cell) {
     handle_copy(now, connection_id, request, *copy);
   } else if (const auto* digest = std::get_if<DigestRequest>(&request.body)) {
     const auto& [id, range, partitions] = *digest;

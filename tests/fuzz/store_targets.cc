@@ -31,7 +31,9 @@ class StoreHarness final : store::LinkOutput, store::MemoryTimeOutput {
   StoreHarness() : MemoryTimeOutput(disk_, "a") {
     replica_.set_map(now_, get_partition_map());
     client_.set_map(now_, get_partition_map());
+    replica_.set_partner(now_, store::PartnerCell{CellId{1}, get_partition_map()->nodes}, *this);
     for (const char* peer_name : kPeerNames) {
+      replica_.get_partner_links().handle_connect(now_, peer_name);
       replica_.get_links().handle_connect(now_, peer_name);
       client_.get_links().handle_connect(now_, peer_name);
     }
@@ -49,8 +51,11 @@ class StoreHarness final : store::LinkOutput, store::MemoryTimeOutput {
       const ByteView message = reader.read_bytes(reader.read_u16());
       if (selector % 4 < kPeerNames.size()) {
         replica_.get_links().handle_reply(now_, kPeerNames[selector % 4], message);
+        replica_.get_partner_links().handle_reply(now_, kPeerNames[selector % 4], message);
         client_.get_links().handle_reply(now_, kPeerNames[selector % 4], message);
       } else if (std::optional<store::Request> request = store::decode_request(message)) {
+        if (std::holds_alternative<store::CopyRequest>(request->body))
+          request->guest_cell = CellId{};
         replica_.handle_request(now_, 1, *std::move(request));
       }
       now_ += selector / 4 * store::Replica::kTickInterval;
@@ -93,7 +98,7 @@ std::vector<Bytes> make_store_requests() {
            StatusRequest{.cluster_time = kStartClusterTime, .label = make_time_label()},
            WriteRequest{{1}, {record}}, ReadRequest{{2}, {record.flow_id}},
            MapOffer{get_partition_map()}, DigestRequest{3, {}, PartitionSet().set()},
-           FetchRequest{4, record.flow_id, {{}}}}) {
+           FetchRequest{4, record.flow_id, {{}}}, CopyRequest{5, {record}}}) {
     requests.push_back(encode_request({get_partition_map()->version, kStartTime, body}));
   }
   return requests;
@@ -107,9 +112,10 @@ std::vector<Bytes> make_store_replies() {
                           {1, 1, record.expires_at}};
   std::vector<Bytes> replies;
   for (const Reply::Body& body : std::initializer_list<Reply::Body>{
-           StatusReply{status, kStartClusterTime, nullptr, make_time_label()},
+           StatusReply{status, kStartClusterTime, nullptr, make_time_label(),
+                       CopyStatus{CellId{1}, 1, 1, 1s}},
            WriteReply{{{1, Outcome::kStored}}}, ReadReply{{{2, Outcome::kFound, record}}},
-           DigestReply{1, {child}}, FetchReply{2, {record}, record.flow_id}}) {
+           DigestReply{1, {child}}, FetchReply{2, {record}, record.flow_id}, CopyReply{2, true}}) {
     replies.push_back(encode_reply({get_partition_map()->version, kStartTime, body}));
   }
   return replies;

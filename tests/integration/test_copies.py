@@ -33,13 +33,9 @@ def wait_for_copies(cells, home_id, partner_id):
 
 
 def add_flows(cells, count):
-    """Start agents that know only the proxy of cell 0."""
-    path = cells.agent_config_path.with_name("cell-0-agent.toml")
-    lines = cells.agent_config_path.read_text().splitlines()
-    proxies = f'proxies = ["{cells.proxies[0].address}"]'
-    path.write_text("\n".join(proxies if line.startswith("proxies") else line for line in lines))
     for _ in range(count):
-        cells.start_agent(config_path=path)
+        identity = f"sip:phone-{len(cells.get_nodes('agent'))}@example.com"
+        cells.start_agent(config_path=cells.write_cell_agent_config(0, identity))
 
 
 def test_partner_is_filled_after_its_outage_and_passes_nothing_on(cells):

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "protocol/limits.h"
 #include "store/guest_pacer.h"
 #include "unit/store/test_cluster.h"
@@ -46,7 +48,7 @@ class CopyTest : public testing::Test, protected TestCluster {
       const MonotonicTime copied_until = now - get_lag();
       for (; checked_count < written_at.size() && written_at[checked_count] < copied_until;
            ++checked_count) {
-        ASSERT_GE(partner.count_copies(records[checked_count]), 2) << checked_count;
+        ASSERT_GE(partner.count_copies(records[checked_count]), min_copy_count) << checked_count;
       }
       max_lag = std::max(max_lag, get_lag());
     }
@@ -89,6 +91,7 @@ class CopyTest : public testing::Test, protected TestCluster {
   std::vector<SealedRecord> records;
   std::vector<MonotonicTime> written_at;
   std::size_t checked_count = 0;
+  std::size_t min_copy_count = 2;
   Duration max_lag{};
 };
 
@@ -256,6 +259,66 @@ TEST_F(CopyTest, GuestLeavesHalfOfTheFreeSpaceToThePartner) {
   set_partner(partner);
   EXPECT_TRUE(wait_until_copied());
 }
+
+class RandomCopyTest : public CopyTest, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(RandomCopyTest, LagCoversEveryMissingRecordAndCopiesConverge) {
+  std::mt19937 random(GetParam());
+  partner_delay = 2ms * (random() % 80);
+  start_partner(1 + random() % 3);
+  min_copy_count = 1;  // One of a quorum's disks can be lost.
+  const std::array<TestCluster*, 2> cells{this, &partner};
+  for (int round = 0; round < 6 && !HasFatalFailure(); ++round) {
+    is_partner_cut_off = random() % 4 == 0;
+    std::array<Store*, 2> victims{};
+    for (std::size_t side = 0; side < cells.size(); ++side) {
+      TestCluster& cell = *cells.at(side);
+      const std::size_t index = random() % 3;
+      Store& store = *(victims.at(side) = &cell.stores.at(index));
+      switch (random() % 8) {
+        case 0:
+          store.is_paused = true;
+          break;
+        case 1:
+          store.is_disk_full = true;
+          break;
+        case 2:
+          store.is_disk_stalled = true;
+          break;
+        case 3:
+          store.partner_connections.is_blocked = true;
+          break;
+        case 4:
+          store.connections.is_blocked = true;
+          break;
+        case 5:
+          cell.start_stores({index});
+          break;
+        case 6:
+          store.disk = {};
+          cell.start_stores({index});
+          break;
+        default:
+          if (const std::size_t count = cell.map->nodes.size(); count < kMaxStores) {
+            cell.start_stores({count});
+            cell.publish_map(add_store_node(*cell.map, make_test_node(count)));
+          }
+      }
+    }
+    run_load(100ms * (1 + random() % 50));
+    is_partner_cut_off = false;
+    for (Store* store : victims) {
+      store->is_paused = store->is_disk_full = store->is_disk_stalled = false;
+      store->partner_connections.is_blocked = store->connections.is_blocked = false;
+    }
+    // Repair restores the third copies before the next disk is lost.
+    run_for(12s);
+    EXPECT_LT(get_lag(), 2s) << "round " << round;
+  }
+  EXPECT_TRUE(wait_until_copied(3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCopyTest, testing::Range(0U, 3U));
 
 TEST(GuestRequestTest, PermitsOnlyStatusesDigestsAndOwnRecords) {
   const auto is_permitted = [](Request::Body body) {

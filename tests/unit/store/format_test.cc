@@ -96,14 +96,14 @@ TEST(StoreMessageTest, EveryMessageRoundTripsAndTruncationIsRejected) {
   for (const Request::Body& body : std::vector<Request::Body>{
            StatusRequest{kTestStartTime}, WriteRequest{{1}, {record}},
            ReadRequest{{2}, {record.flow_id}}, MapOffer{map}, DigestRequest{3, range, 0xf0},
-           FetchRequest{4, record.flow_id, {record.flow_id}}}) {
+           FetchRequest{4, record.flow_id, {record.flow_id}}, CopyRequest{5, {record}}}) {
     expect_strict_round_trip(Request{9, MonotonicTime(1s), body}, encode_request, decode_request);
   }
   for (const Reply::Body& body : std::vector<Reply::Body>{
            StatusReply{{true, false, true, 3, 1}, kTestStartTime, map},
            WriteReply{{{1, Outcome::kStored}}}, ReadReply{{{2, Outcome::kFound, record}}},
            DigestReply{3, {{range, {1, 2, kTestStartTime}}}},
-           FetchReply{4, {record}, record.flow_id}}) {
+           FetchReply{4, {record}, record.flow_id}, CopyReply{5, true}}) {
     expect_strict_round_trip(Reply{9, MonotonicTime(1s), body}, encode_reply, decode_reply);
   }
 }
@@ -128,6 +128,7 @@ TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
            {ReadRequest{{7}, {flow_id}}, fmt::format("02 0001 {} 0001 {}", id, flow)},
            {MapOffer{}, "03 00000000"},
            {SavedMapRequest{}, "06"},
+           {CopyRequest{7, {record}}, fmt::format("07 {} 0001 {}", id, sealed)},
            {DigestRequest{7, range, 0xf0}, fmt::format("04 {} 10 0000004d 00000000000000f0", id)},
            {FetchRequest{7, flow_id, {flow_id}}, fmt::format("05 {0} {1} 0001 {1}", id, flow)}}) {
     EXPECT_EQ(encode_request({9, MonotonicTime(8us), body}), parse_spaced_hex(header + expected));
@@ -138,6 +139,9 @@ TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
             fmt::format("00 01 00 01 {} {} 00000000", one_and_two, time)},
            {WriteReply{{{7, Outcome::kStored}}}, fmt::format("01 0001 {} 01 00", id)},
            {SavedMapReply{7}, "05" + id},
+           {CopyReply{7, true}, "06" + id + "01"},
+           {StatusReply{.copy_status = CopyStatus{CellId{3}, 1, 2, 5us}},
+            fmt::format("00 000000 {:048} 00000000 04 00000019 03 {} {}", 0, one_and_two, time)},
            {ReadReply{{{7, Outcome::kFound, record}}},
             fmt::format("02 0001 {} 03 01 {}", id, sealed)},
            {DigestReply{7, {{range, {1, 2, record.expires_at}}}},
