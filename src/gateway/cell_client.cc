@@ -67,9 +67,8 @@ CellState CellClient::connect_cell(MonotonicTime now, CellId cell) {
 bool CellClient::may_reach_core(MonotonicTime now, CellId cell) {
   Peer* peer = use_peer(now, cell);
   if (peer == nullptr || peer->state == CellState::kUnreachable) return false;
-  // Its gateways pass the message to each other only through a proxy, so one must reach the node.
   const Link* link = find_best_link(*peer);
-  return link == nullptr || link->status->is_core_reachable;
+  return link == nullptr || link->status->core_reach != CoreReach::kNoNode;
 }
 
 std::uint64_t CellClient::send_request(MonotonicTime now, CellId cell, CellRequest request,
@@ -204,7 +203,7 @@ CellClient::Peer* CellClient::use_peer(MonotonicTime now, CellId cell_id) {
 
 CellClient::Link* CellClient::find_best_link(Peer& peer) {
   const auto get_order = [](const Link& link) {
-    return std::tuple(!link.status->is_preferred, !link.status->is_core_reachable, link.rank);
+    return std::tuple(!link.status->is_preferred, link.status->core_reach, link.rank);
   };
   Link* best_link = nullptr;
   for (Link& link : peer.links) {
@@ -246,7 +245,7 @@ void CellClient::update_peer(MonotonicTime now, CellId cell, Peer& peer) {
 
 void CellClient::open_next_link(MonotonicTime now, CellId cell, Peer& peer, const Link* best_link) {
   const bool is_ideal = best_link != nullptr && best_link->is_ideal();
-  Duration interval = is_ideal ? kReplacementInterval : kReconnectingInterval;
+  Duration interval = best_link != nullptr ? kReplacementInterval : kReconnectingInterval;
   if (peer.state == CellState::kConnecting) interval = kConnectingInterval;
   if (now < peer.attempted_at + interval) return;
 

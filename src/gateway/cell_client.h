@@ -87,7 +87,7 @@ class CellClient {
 
     [[nodiscard]] bool is_usable() const { return status && !is_overdue; }
     [[nodiscard]] bool is_ideal() const {
-      return is_usable() && status->is_preferred && status->is_core_reachable;
+      return is_usable() && status->is_preferred && status->core_reach == CoreReach::kAllNodes;
     }
   };
 

@@ -134,7 +134,7 @@ Bytes encode_cell_message(const CellMessage& message) {
                           writer.write_u8(LinkStatus::kType);
                           write_monotonic_time(writer, status.time);
                           writer.write_u8(status.is_preferred ? 1 : 0);
-                          writer.write_u8(status.is_core_reachable ? 1 : 0);
+                          writer.write_u8(static_cast<std::uint8_t>(status.core_reach));
                           for (const std::uint16_t fraction : status.level.fractions)
                             writer.write_u16(fraction);
                         },
@@ -164,7 +164,8 @@ std::optional<CellMessage> decode_cell_message(ByteView bytes) {
   } else if (type == LinkPing::kType) {
     message = LinkPing{};
   } else if (type == LinkStatus::kType) {
-    LinkStatus status{read_monotonic_time(reader), reader.read_u8() != 0, reader.read_u8() != 0};
+    LinkStatus status{read_monotonic_time(reader), reader.read_u8() != 0,
+                      read_enum(reader, CoreReach::kNoNode)};
     for (std::uint16_t& fraction : status.level.fractions) fraction = reader.read_u16();
     message = status;
   } else if (type == CancelNotice::kType) {

@@ -69,13 +69,16 @@ struct LinkPing {
   static constexpr std::uint8_t kType = 0x01;
 };
 
+// Which nodes of its pool a gateway reaches.
+enum class CoreReach : std::uint8_t { kAllNodes, kSomeNodes, kNoNode };
+
 // From the side that has accepted the link: its first message, and its answer to a LinkPing.
 struct LinkStatus {
   static constexpr std::uint8_t kType = 0x02;
 
   MonotonicTime time;
   bool is_preferred = false;  // It has a trunk, and is neither draining nor avoided.
-  bool is_core_reachable = false;
+  CoreReach core_reach{};
   AdmissionLevel level;  // Without its delay.
 };
 

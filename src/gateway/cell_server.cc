@@ -53,8 +53,7 @@ void CellServer::handle_tick(const LinkStatus& status) {
     return was_paused(now) || now - link.heard_at > kLinkSilenceTimeout;
   });
   last_tick_at_ = now;
-  if (status.is_preferred != previous.is_preferred ||
-      status.is_core_reachable != previous.is_core_reachable ||
+  if (status.is_preferred != previous.is_preferred || status.core_reach != previous.core_reach ||
       status.level.fractions != previous.level.fractions) {
     for (const auto& [link_id, link] : std::map(links_)) send_status(now, link_id);
   }

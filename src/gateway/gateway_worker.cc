@@ -232,8 +232,7 @@ void GatewayWorker::handle_tick() {
   pool_.handle_tick(now_);
   relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
                         pool_.has_unreachable_node() || cells_.has_failed_link());
-  cells_.handle_tick({now_, has_trunk() && !is_draining_ && !relay_.is_avoided(),
-                      pool_.is_reachable(), requests_.get_controller().get_level()});
+  cells_.handle_tick(make_link_status());
   release_stalled_deliveries();
   resend_unanswered_byes();
   send_deferred_cancels();

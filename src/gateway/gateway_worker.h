@@ -124,6 +124,7 @@ class GatewayWorker final : private RelayOutput,
   // Returns whether another cell now delivers `message`. If that is gone, it redirects `decision`.
   bool try_forward_to_cell(const UplinkMessage& message, sip::UplinkDecision& decision);
   void report_forwarding(ByteView content) override;
+  [[nodiscard]] LinkStatus make_link_status() const;
 
   // gateway_worker_uplink.cc
   static Repeatability get_repeatability(const sip::Message& request);

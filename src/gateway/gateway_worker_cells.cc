@@ -23,6 +23,13 @@ void GatewayWorker::handle_link_close(MonotonicTime now, CellLinkId link_id) {
 
 void GatewayWorker::report_forwarding(ByteView content) { report_transmission(0, content); }
 
+LinkStatus GatewayWorker::make_link_status() const {
+  CoreReach reach = pool_.has_unreachable_node() ? CoreReach::kSomeNodes : CoreReach::kAllNodes;
+  if (!pool_.is_reachable()) reach = CoreReach::kNoNode;
+  return {now_, has_trunk() && !is_draining_ && !relay_.is_avoided(), reach,
+          requests_.get_controller().get_level()};
+}
+
 // A gateway speaks plain SIP only with its own pool, which several cells can share.
 bool GatewayWorker::try_forward_to_cell(const UplinkMessage& message,
                                         sip::UplinkDecision& decision) {

@@ -55,6 +55,7 @@ class CellDeployment {
     void close_trunk(TrunkId /*trunk_id*/) override { has_trunk = false; }
     void send_to_core(const sip::Peer& node, std::size_t, CoreMessage message) override {
       EXPECT_EQ(node.address.ip, get_core_node(get_cell()).address.ip) << "outside the pool";
+      if (is_cut_from_core) return;
       post_task(1ms, [=, this] { test.receive_at_core(*this, message); });
     }
     void send_response(const sip::ReturnPath& path, CoreMessage response) override {
@@ -107,6 +108,7 @@ class CellDeployment {
     CellDeployment& test;
     const std::size_t index;
     bool is_paused = false;
+    bool is_cut_from_core = false;
     bool has_trunk = false;
     bool has_unread_input = false;
     bool has_path_watch = false;

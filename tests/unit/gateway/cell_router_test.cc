@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "unit/gateway/cell_deployment.h"
@@ -100,6 +102,17 @@ TEST_F(CellRouterTest, UsesTheLocalPoolOnceTheDialogsRegionIsGone) {
   set_cell_paused(0, false);
   advance_time(10s);
   EXPECT_THAT(list_core_input(), ElementsAre("BYE in 2", "200 in 2"));
+}
+
+TEST_F(CellRouterTest, UsesAGatewayThatReachesTheCoreOrElseTheLocalPool) {
+  receive_call(0, 2);
+  for (const int cut_gateways : {0b01, 0b10, 0b11}) {
+    gateways_[0].is_cut_from_core = (cut_gateways & 1) != 0;
+    gateways_[1].is_cut_from_core = (cut_gateways & 2) != 0;
+    advance_time(10s);
+    EXPECT_TRUE(send_from_phone(2, make_callee_request("BYE", 0)));
+  }
+  EXPECT_THAT(list_core_input(), ElementsAre("BYE in 0", "BYE in 0", "BYE in 2"));
 }
 
 TEST_F(CellRouterTest, NeitherAcknowledgesNorRepeatsARequestThatALinkMayHaveDelivered) {
@@ -291,6 +304,16 @@ TEST_F(CellRouterTest, FindsAPhoneThatAChangeOfWeightsHasMoved) {
     send_request("INVITE", 2, 0, 40s);
   }
   EXPECT_THAT(list_phone_input(), ElementsAre("INVITE in 3", "INVITE in 4"));
+}
+
+// Expected to fail: neither the token nor today's weights name the cell of an earlier change.
+TEST_F(CellRouterTest, FindsAPhoneBetweenTwoChangesOfWeights) {
+  start_cells(9);
+  cells_[0].weight = cells_[3].weight = 0;
+  reload_cell_map();
+  phones_[3] = Phone::kPresent;
+  send_dialog_request("BYE", 0, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(phone_input_, testing::SizeIs(1)), "phone_input_");
 }
 
 TEST_F(CellRouterTest, FindsAPhoneWhoseTokenNamesARemovedCell) {
