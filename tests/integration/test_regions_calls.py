@@ -34,7 +34,8 @@ def start_network(start_cluster, ports, region_count, **flags):
 
 @pytest.fixture(scope="module")
 def network(start_module_cluster, module_ports):
-    with start_network(start_module_cluster, module_ports, 3, listeners=1, listener_workers=1) as started_network:
+    flags = {"listeners": 1, "listener_workers": 1}
+    with start_network(start_module_cluster, module_ports, 3, **flags) as started_network:
         yield started_network
 
 
@@ -126,7 +127,8 @@ def list_link_addresses(network):
 
 def receives_link_status(network, credential_prefix):
     """Connect to a gateway of cell 0."""
-    context = make_tls_context(network.cluster, (f"{credential_prefix}.crt", f"{credential_prefix}.key"))
+    credential = (f"{credential_prefix}.crt", f"{credential_prefix}.key")
+    context = make_tls_context(network.cluster, credential)
     context.check_hostname = False
     context.set_alpn_protocols(["sigedge-cell/1"])
     connection = socket.create_connection(list_link_addresses(network)[0], timeout=30)
@@ -213,7 +215,8 @@ def test_pushed_app_in_another_region_rings_when_it_wakes(network, start_phone):
     receive_push(network.push_relay, app.uri)
     time.sleep(8)  # The first copy has timed out.
     app.agent.resume()
-    end_call(network.carrier, app, answer_call(network.carrier, app, invite, app.receive_request(invite)))
+    answer = answer_call(network.carrier, app, invite, app.receive_request(invite))
+    end_call(network.carrier, app, answer)
 
 
 @pytest.mark.parametrize("fail_region", [pause_region, kill_region])
