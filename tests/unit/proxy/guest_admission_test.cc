@@ -42,7 +42,7 @@ class GuestAdmissionTest : public WorkerTest {
 TEST_F(GuestAdmissionTest, GuestIsToldItsHome) {
   set_ring_of_cells(2);
   validate_first_path();
-  EXPECT_EQ(request_plan(7).get_frame<OtherCellFrame>(), OtherCellFrame(true, {{.port = 0}}));
+  EXPECT_EQ(request_plan(7).get_frame<OtherCellFrame>(), (OtherCellFrame{true, {{.port = 0}}}));
 }
 
 TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
@@ -55,7 +55,7 @@ TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
   for (const std::uint16_t port : {2, 3}) {
     set_ring_of_cells(port);
     const Reply reply = request_plan(digest);
-    EXPECT_EQ(reply.get_frame<OtherCellFrame>(), OtherCellFrame(false, {{.port = port}}));
+    EXPECT_EQ(reply.get_frame<OtherCellFrame>(), (OtherCellFrame{false, {{.port = port}}}));
     digest = reply.get_frame<RoutesFrame>().value().routes.digest;
     EXPECT_FALSE(request_plan(digest).get_frame<OtherCellFrame>());
   }
@@ -68,7 +68,7 @@ TEST_F(GuestAdmissionTest, IdleGuestsGetTheMeasuredRoomAndCallsPassACongestedLin
     if (count % 20 == 0) advance_time(Worker::kTickInterval);
     admitted_count += is_discovery_read(TrafficClass::kNewRoute) ? 1 : 0;
   }
-  EXPECT_NEAR(admitted_count, 5 * 400 / 4, 30);
+  EXPECT_NEAR(admitted_count, 5 * 400 / 4.0, 30);
   EXPECT_TRUE(is_discovery_read(TrafficClass::kKeepalive));
 
   worker_->set_capacity({.admission = 0});
