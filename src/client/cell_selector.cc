@@ -8,6 +8,8 @@ namespace sigedge::client {
 namespace {
 
 constexpr std::size_t kCheckedRouteCount = 2;
+// A home that resumes answers all the probes in its queues at once, and a slow one has no room.
+constexpr Duration kMaxReturnRoundTrip = 1500ms;
 
 // The other cell serves the classes in this order, and admits the last only if it has room.
 TrafficClass select_probe_class(bool is_in_call, bool has_pending_messages) {
@@ -22,7 +24,8 @@ bool CellSelector::record_resync(MonotonicTime now, ProxyId proxy_id, const Epoc
   auto* const probe = std::ranges::find(probes_, trigger, &Probe::sequence_number);
   if (trigger == 0 || probe == probes_.end()) return false;
   probe->sequence_number = 0;
-  if (!answer_)
+  const bool is_late = is_returning_ && now - probe->sent_at > kMaxReturnRoundTrip;
+  if (!answer_ && !is_late)
     answer_ = {{proxy_id, cell_.proxies[probe - probes_.begin()], epoch}, now - probe->sent_at};
   return true;
 }

@@ -332,11 +332,13 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   const bool is_sample = reply != nullptr && carrier == paths_.get_carrier() &&
                          (carrier.transport == Transport::kUdp || reply->is_path_validated);
   const bool has_plan = paths_.record_datagram(now, route, carrier, frames);
+  const auto* cell = find_frame<OtherCellFrame>(frames);
+  const bool changes_cell = has_plan && cell != nullptr && cell->is_home != is_guest();
   if (is_sample) {
     const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
     route.path.rtt.add_sample(rtt);
     // Each cell has a clock of its own, and the flow changes to another's with its plan.
-    if (has_plan && paths_.is_cell_entry(route)) is_time_confirmed_ = false;
+    if (changes_cell) is_time_confirmed_ = false;
     if (!route.is_in_other_cell && (has_plan || !paths_.is_cell_entry(route)))
       sample_clock(now, route, reply->cluster_time, rtt);
   }
@@ -350,10 +352,8 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     const std::optional<GatewayOfferFrame> offer = route.path.offer;
     const ProxyId proxy_id = route.entry.proxy_id;
     if (const auto* list = find_frame<RoutesFrame>(frames)) apply_route_list(list->routes);
-    if (const auto* cell = find_frame<OtherCellFrame>(frames)) {
-      if (cell->is_home != is_guest()) routes_.record_cell_change(proxy_id);
-      record_other_cell(*cell);
-    }
+    if (changes_cell) routes_.record_cell_change(proxy_id);
+    if (cell != nullptr) record_other_cell(*cell);
     const auto* plan = find_frame<RoutePlanFrame>(frames);
     has_traffic_classes_ = plan != nullptr && plan->has_traffic_classes;
     if (plan != nullptr) record_resumption_support(proxy_id, *plan);

@@ -288,9 +288,10 @@ void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std:
   if (path.transport == Transport::kUdp && datagram.size() > max_downlink_size) return;
   latest_downlink_datagram = copy_bytes(datagram);
   if (is_lost()) return;
-  scheduler_.schedule_task(kRtt / 2, [this, path, bytes = latest_downlink_datagram] {
-    deliver_datagram(bytes, {path.transport, path.ip_version});
-  });
+  scheduler_.schedule_task(kRtt / 2 + proxy.reply_delay,
+                           [this, path, bytes = latest_downlink_datagram] {
+                             deliver_datagram(bytes, {path.transport, path.ip_version});
+                           });
 }
 
 FakeCluster::Proxy* FakeCluster::find_reachable_proxy(const SocketAddress& address) {

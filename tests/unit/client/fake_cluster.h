@@ -37,6 +37,7 @@ class FakeCluster : private ClientOutput {
     GatewayOfferFrame offer{false, {GatewayId{1}, GatewayId{2}}};
     std::optional<std::vector<int>> planned_indexes;  // Replaces the cluster's plan in its replies.
     Duration clock_error{};
+    Duration reply_delay{};
     std::optional<SourcePath> validated_path;
     std::uint64_t highest_sequence_number = 0;
     int keepalive_count = 0;

@@ -107,6 +107,29 @@ TEST_F(GuestTest, GuestReturnsWithoutEverBeingUnreachable) {
   EXPECT_EQ(cluster_.connection_count, 1);
 }
 
+TEST_F(GuestTest, LateAnswerOfTheHomeMovesNoGuest) {
+  set_home_running(false);
+  cluster_.run_for(5min);
+  set_home_running(true);
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].reply_delay = 3s;
+  const int initial_count = cluster_.proxies[0].keepalive_count;
+  cluster_.run_for(1h);
+  EXPECT_EQ(cluster_.proxies[0].keepalive_count, initial_count);
+  EXPECT_TRUE(cluster_.get_status().is_guest);
+}
+
+TEST_F(GuestTest, GuestReturnsAtOnceIfThePartnerFails) {
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].clock_error = 20s;
+  set_home_running(false);
+  cluster_.run_for(10min);
+  set_home_running(true);
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].is_running = false;
+  cluster_.run_for(2 * kGuestInterval + timing::kMaxTakeoverDelay);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  EXPECT_LT(cluster_.latest_message_deadline, cluster_.get_cluster_time() + kSendTimeout);
+}
+
 TEST_F(GuestTest, GuestStaysWhileItsHomeHasNoGateway) {
   set_home_running(false);
   cluster_.run_for(5min);
