@@ -36,7 +36,7 @@ Later handshakes add none. The grant has the list, so it is authenticated, curre
 makes a guest renew in the partner without knowing that it is one. The other regions start 30 ms later: less than the distance between regions, and more than most jitter.
 
 **An overloaded home keeps its phones.** The first design moved a phone after six refusals, so that a cell without stores would not hold it for ever. By count, nine in ten attempts of a cold start are refused, so most of a
-cell's phones would have moved to another region for hours. A proxy without stores now sends the hint 0 instead, and only that and silence count against a region.
+cell's phones would have moved to another region for hours. A proxy without stores now says so in its verdict, and only that and silence count against a region. It first sent the hint 0 for that, which broke P6 while a region restarted.
 
 ## Challenged registrations
 
@@ -61,3 +61,6 @@ A test with the released agent found that it rejected the certificate of every p
 ## Result
 
 In `regions/no-fault`, 6,000 phones with the addresses of all three regions ended up 2,000 in each, with the added delay of one cell.
+
+With 2.25 million phones on 36 machines, 103 got their first flow in another region. A race is one sample: that run's fault-free delay had a p99.9 of 264 ms, against 80 ms between regions. A stall of the generator also opened all attempts at once,
+which is fixed, but the two causes were not separated. The next renewal corrects such a phone.

@@ -115,7 +115,7 @@ local function dissect_stream_header(buffer, packet, tree, connection)
     return buffer:len()
   elseif has_magic(buffer, VERDICT_SIZE) then
     local subtree = add_subtree(buffer(0, VERDICT_SIZE), packet, tree, "Verdict")
-    subtree:add(fields.admitted, buffer(5, 1))
+    subtree:add(fields.admitted, buffer(5, 1), buffer(5, 1):uint() == 1 and 1 or 0)
     subtree:add(fields.retry_after_ms, buffer(6, 4))
     return VERDICT_SIZE
   end

@@ -143,10 +143,11 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
   }
 }
 
-void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
+void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after,
+                                      bool is_unavailable) {
   failed_addresses_.push_back(handshake_address_);
   if (homes_ && handshake_reason_ != HandshakeReason::kAdmissionCheck)
-    homes_->record_failure(/*is_overload=*/retry_after > 0s);
+    homes_->record_failure(/*is_overload=*/retry_after && !is_unavailable);
   // Backs off only after every configured address, or 3 of many, has failed.
   const std::size_t backoff_count =
       ++handshake_failure_count_ / std::min<std::size_t>(options_.proxy_addresses.size(), 3);

@@ -47,8 +47,9 @@ class Client final : private SenderLink {
                                             ArrivalPath path = {});
 
   void handle_handshake_success(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret);
-  // `retry_after` is the proxy's hint, if it gave one.
-  void handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after);
+  // `retry_after` is the proxy's hint, if it gave one. See Verdict for `is_unavailable`.
+  void handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after,
+                                bool is_unavailable = false);
   // The attempt `index` of the running handshake has won its race.
   void handle_handshake_connection(std::size_t index);
   // `homes` must not be empty.

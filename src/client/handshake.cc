@@ -37,10 +37,11 @@ HandshakeFailure describe_denial(FlowDenial denial, bool has_token) {
   return {.message = "the proxy rejected our flow request as invalid"};
 }
 
-HandshakeFailure describe_refusal(Duration retry_after) {
+HandshakeFailure describe_refusal(Duration retry_after, bool is_unavailable = false) {
   return {.message =
               fmt::format("the proxy refused the handshake: retry_after_ms={}", retry_after / 1ms),
-          .retry_after = retry_after};
+          .retry_after = retry_after,
+          .is_unavailable = is_unavailable};
 }
 
 }  // namespace
@@ -165,7 +166,7 @@ std::optional<HandshakeResult> Handshake::handle_verdict_input(ByteView input) {
     return HandshakeFailure{.message = "the proxy redirected us to our home cell",
                             .homes = std::move(verdict->homes)};
   }
-  if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
+  if (!verdict->is_admitted) return describe_refusal(verdict->retry_after, verdict->is_unavailable);
   if (options_.stops_at_verdict) {
     return HandshakeFailure{.message = "stopped at the verdict", .was_admitted = true};
   }

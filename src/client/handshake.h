@@ -57,6 +57,7 @@ struct HandshakeFailure {
   bool is_credential_error = false;     // Either side rejected the other's credential or identity.
   bool is_denied = false;               // The credential error is the proxy's FlowDenial.
   bool was_admitted = false;            // If not, the proxy has written no record.
+  bool is_unavailable = false;          // See Verdict.
   HomeList homes;                       // If not empty, the proxy has redirected the phone.
   std::optional<std::size_t> attempt_index;  // Of the connection, from a HandshakeDriver.
 };

@@ -31,16 +31,20 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
   const int delay_count = attempts.size() > 1 ? 2 : 3;
   for (Rival& attempt : attempts)
     attempt.delay += delay_count * access_.get_one_way_delay(attempt.address);
-  const Duration skipped_delay =
-      access_.is_started_early ? std::ranges::min(attempts, {}, &Rival::delay).delay : 0s;
-  race_.emplace(started_at_ - skipped_delay, attempts);
+  race_.emplace(started_at_, attempts);
   streams_.resize(attempts.size());
   set_waiting(true);
-  open_due_streams();
+  if (access_.is_started_early || race_->get_next_deadline() == started_at_) {
+    open_due_streams();
+  } else {
+    race_timer_.start_at(race_->get_next_deadline());
+  }
 }
 
+// The race has its own clock, so that a stall of this thread does not change the winner.
 void HandshakeDriver::open_due_streams() {
-  while (const auto index = race_->take_due_attempt(net::read_monotonic_time())) {
+  const MonotonicTime race_time = race_->get_next_deadline();
+  while (const auto index = race_->take_due_attempt(race_time)) {
     const auto on_connect = [this, index = *index] {
       if (streams_.size() > 1) finish_race(index);
       winner_index_ = index;
@@ -61,7 +65,8 @@ void HandshakeDriver::open_due_streams() {
                               .delays_acknowledgements = true});
     if (streams_.size() == 1) streams_[0]->write(handshake_.take_output());
   }
-  race_timer_.start_at(race_->get_next_deadline());
+  if (const MonotonicTime next_time = race_->get_next_deadline(); next_time != kNoDeadline)
+    race_timer_.start_after(next_time - race_time);
 }
 
 void HandshakeDriver::finish_race(std::size_t winner_index) {

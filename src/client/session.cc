@@ -597,7 +597,7 @@ void Session::finish_handshake(HandshakeResult result) {
   last_handshake_failure_ = failure;
   application_events_.emplace_back(failure);
   if (!failure.retry_after) driver_events_.emplace_back(ResolveNames{});
-  client_->handle_handshake_failure(now_, failure.retry_after);
+  client_->handle_handshake_failure(now_, failure.retry_after, failure.is_unavailable);
 }
 
 void Session::update_status() {

@@ -11,8 +11,8 @@ constexpr ByteArray<5> kStreamPrefix = {'S', 'G', 'E', 'D', kProtocolVersion};
 
 enum class ResponseType : std::uint8_t { kGrant = 0, kRetry = 1, kDenial = 2, kExtendedGrant = 3 };
 
-// In place of a verdict's flag. The size of the list then replaces the retry time.
-constexpr std::uint8_t kRedirectType = 2;
+// In a redirect, the size of the list replaces the retry time.
+enum class VerdictType : std::uint8_t { kRefused, kAdmitted, kRedirect, kUnavailable };
 constexpr std::size_t kMaxHomeListSize = 512;
 
 // A HomeRequest shares the time field of a preamble, which a proxy of release 0.4.0 accepts with
@@ -155,14 +155,17 @@ Bytes encode_verdict(const Verdict& verdict) {
   ByteWriter writer(bytes);
   writer.write_bytes(kStreamPrefix);
   if (verdict.homes.empty()) {
-    write_flag(writer, verdict.is_admitted);
+    const VerdictType refusal =
+        verdict.is_unavailable ? VerdictType::kUnavailable : VerdictType::kRefused;
+    writer.write_u8(
+        static_cast<std::uint8_t>(verdict.is_admitted ? VerdictType::kAdmitted : refusal));
     write_milliseconds(writer, verdict.retry_after);
     return bytes;
   }
   Bytes list;
   ByteWriter list_writer(list);
   write_homes(list_writer, verdict.homes);
-  writer.write_u8(kRedirectType);
+  writer.write_u8(static_cast<std::uint8_t>(VerdictType::kRedirect));
   writer.write_u32(list.size());
   writer.write_bytes(list);
   return bytes;
@@ -171,7 +174,8 @@ Bytes encode_verdict(const Verdict& verdict) {
 std::size_t peek_verdict_size(ByteView bytes) {
   ByteReader reader(bytes);
   read_stream_prefix(reader);
-  const std::size_t list_size = reader.read_u8() == kRedirectType ? reader.read_u32() : 0;
+  const std::size_t list_size =
+      VerdictType{reader.read_u8()} == VerdictType::kRedirect ? reader.read_u32() : 0;
   return Verdict::kSize + (reader.is_valid() && list_size <= kMaxHomeListSize ? list_size : 0);
 }
 
@@ -184,7 +188,11 @@ std::optional<Verdict> decode_verdict(ByteView bytes) {
     return finish_decoding(reader, std::move(redirect));
   }
   read_stream_prefix(reader);
-  return finish_decoding(reader, Verdict{read_flag(reader), read_milliseconds(reader)});
+  const VerdictType type{reader.read_u8()};
+  if (type == VerdictType::kRedirect || type > VerdictType::kUnavailable) return std::nullopt;
+  return finish_decoding(reader, Verdict{.is_admitted = type == VerdictType::kAdmitted,
+                                         .retry_after = read_milliseconds(reader),
+                                         .is_unavailable = type == VerdictType::kUnavailable});
 }
 
 Bytes encode_flow_request(const FlowRequest& request) {

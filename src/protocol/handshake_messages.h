@@ -77,6 +77,9 @@ struct Verdict {
   bool is_admitted = false;
   Duration retry_after{};  // Zero if admitted. Sent in milliseconds.
   HomeList homes;          // If not empty, the verdict is a redirect, and has no other field.
+  // Of a refusal that load does not explain, so that the phone may try another cell. Only after a
+  // HomeRequest.
+  bool is_unavailable = false;
 };
 
 Bytes encode_verdict(const Verdict& verdict);

@@ -59,6 +59,7 @@ inline constexpr auto kRefusalReasonNames = std::to_array<std::string_view>(
 struct Refusal {
   RefusalReason reason{};
   Duration retry_after{};
+  bool is_unavailable = false;  // See Verdict.
 };
 
 // The order in which handshake threads take work.

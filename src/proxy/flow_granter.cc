@@ -30,13 +30,14 @@ AdmissionDecision FlowGranter::decide_admission(MonotonicTime now, ProxyLoad loa
       is_renewal_misplaced(*view_.cell_map, flow_cell) && try_refuse_once(now, preamble.flow_id)) {
     return Refusal{RefusalReason::kOtherCell, AdmissionController::kMinRetryDelay};
   }
-  // Without a retry time, the phone soon tries another cell. A full link can hide the stores too.
-  if (preamble.home && view_.cell_map->get_cells().size() > 1 && !load.has_store_quorum &&
-      load.link_interval == 0s) {
-    return Refusal{RefusalReason::kStore};
+  AdmissionDecision decision = admission_.decide_admission(
+      now, load, source, flow_cell ? std::optional(preamble.flow_id) : std::nullopt);
+  // A full link can hide the stores too.
+  if (auto* refusal = std::get_if<Refusal>(&decision)) {
+    refusal->is_unavailable = refusal->reason == RefusalReason::kStore && preamble.home &&
+                              view_.cell_map->get_cells().size() > 1 && load.link_interval == 0s;
   }
-  return admission_.decide_admission(now, load, source,
-                                     flow_cell ? std::optional(preamble.flow_id) : std::nullopt);
+  return decision;
 }
 
 void FlowGranter::establish_flow(MonotonicTime now, const AuthenticatedPhone& phone,

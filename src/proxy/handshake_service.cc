@@ -275,7 +275,8 @@ class HandshakeService::State {
   // itself.
   void send_refusal(Connection& connection, const Refusal& refusal) {
     metrics_.count_refusal(refusal.reason);
-    send_final_verdict(connection, {.retry_after = refusal.retry_after});
+    send_final_verdict(
+        connection, {.retry_after = refusal.retry_after, .is_unavailable = refusal.is_unavailable});
   }
 
   void send_final_verdict(Connection& connection, const Verdict& verdict) {

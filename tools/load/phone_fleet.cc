@@ -434,7 +434,8 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
       if (const auto index = result.error().attempt_index)
         client.handle_handshake_connection(*index);
       record_note(result.error().retry_after ? "handshake refused" : "handshake failed");
-      client.handle_handshake_failure(now_, result.error().retry_after);
+      client.handle_handshake_failure(now_, result.error().retry_after,
+                                      result.error().is_unavailable);
     });
     state_.connections.record_refusal(
         phone_index, now_ - state_.origin + result.error().retry_after.value_or(0s));

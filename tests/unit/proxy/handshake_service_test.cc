@@ -271,6 +271,13 @@ TEST_F(HandshakeServiceTest, DrainingCellRedirectsInBothFramingsAndRefusesAnOldR
   }
   expect_count("handshakes", "established", 6);
   expect_count("handshake_refusals", "other_cell", 2);
+
+  has_store_quorum_ = false;
+  const client::HandshakeFailure failure =
+      run_handshake({.home = HomeRequest{.scope = HomeScope::kThisCell}}).error();
+  EXPECT_TRUE(failure.is_unavailable);
+  EXPECT_GE(failure.retry_after, 500ms);
+  EXPECT_FALSE(run_handshake().error().is_unavailable);
 }
 
 TEST_F(HandshakeServiceTest, TlsFramingKeepsRetryHintsRenewalProofsAndAdmissionChecks) {
