@@ -39,9 +39,12 @@ class Pod(contextlib.ExitStack):
             **{f"metadata.labels['{key}']": text for key, text in self.metadata["labels"].items()},
         }
 
-    def start(self) -> None:
+    def update_volumes(self) -> None:
         self._volumes = {volume["name"]: self._write_volume(volume)
                          for volume in self.spec["volumes"]}
+
+    def start(self) -> None:
+        self.update_volumes()
         for container in self.spec.get("initContainers", []):
             run_command(*self._make_command(container))
         command = self._make_command(self.container)

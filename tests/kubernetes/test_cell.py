@@ -245,11 +245,26 @@ def test_phones_keep_their_flows_while_a_pod_of_each_role_is_replaced(cell):
         cell.replace_pod(cell.get_pods(role)[0])
         complete_call(alice, bob)
     assert len(set(re.findall(r"flow=(\w+)", bob.agent.read_log()))) == 1
-    proxy = cell.get_pods("proxy")[0]
-    proxy.send_signal(signal.SIGHUP)
-    proxy.process.wait_for_log("credentials reloaded")
     assert "proxy:k1-" in cell.run_sigedge("flow", "show", bob.uri)
     cell.run_sigedge("flow", "revoke", bob.uri)
+
+
+def test_proxies_take_a_renewed_shared_certificate(cell):
+    admin = cell.pods["admin-0"]
+    admin.run_command(
+        "sigedge", "cert", "node", "proxy:k1-*", "--host", SERVICE_NAME,
+        "--authority", "edge/credentials/node-ca", "--out", "new",
+    )
+    for suffix in "crt", "key":
+        admin.run_command("mv", f"new.{suffix}", f"edge/credentials/proxy-shared.{suffix}")
+    cell.apply_secrets()
+    proxy = cell.get_pods("proxy")[0]
+    proxy.update_volumes()
+    proxy.send_signal(signal.SIGHUP)
+    proxy.process.wait_for_log("credentials reloaded")
+    certificate = proxy.run_command("cat", "/etc/sigedge/credentials/proxy-shared.crt")
+    assert certificate == (cell.plan / "credentials/proxy-shared.crt").read_text()
+    start_phone(cell, "carol")
 
 
 def test_labelled_node_gets_a_proxy_with_no_command(cell):
