@@ -1,5 +1,6 @@
 """A cell's stores copy its records to the partner's, on a running deployment of three cells."""
 
+import re
 import shutil
 import signal
 
@@ -78,3 +79,16 @@ def test_new_partner_accepts_copies_once_it_has_reloaded_the_cell_map(cells):
         store.send_signal(signal.SIGHUP)
     wait_for_copies(cells, 0, 2)
     assert count_records(cells, 0) == 2
+
+
+def test_store_of_another_cell_gets_no_copies_in_the_partners_name(cells):
+    path = cells.directory / "cells.toml"
+    text = path.read_text()
+    _, partner_list, other_list = re.findall(r"(?ms)^stores = \[.*?^\]", text)
+    head, _, tail = text.partition(partner_list)
+    path.write_text(head + other_list + tail.replace(other_list, partner_list))
+    cells.stores[0].send_signal(signal.SIGHUP)
+    cells.stores[0].wait_for_log("store is not of the partner cell")
+    add_flows(cells, 3)
+    wait_for_copies(cells, 0, 1)
+    assert list_metrics(cells, 2, "sigedge_store_guest_records") == [0] * 3
