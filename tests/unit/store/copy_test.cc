@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -183,6 +184,18 @@ TEST_F(CopyTest, AvoidsPartnerStoreThatCannotReachItsPeers) {
   run_load(30s);
   EXPECT_LT(max_lag, 5s);
   EXPECT_LT(sum_counter(*this, &ReplicaCounters::sent_copy_count), records.size() * 3 / 2);
+}
+
+// A known issue: only repair tells a sender of a write that did not reach it.
+TEST_F(CopyTest, LagCoversRecordsThatMissedTheirSender) {
+  start_partner();
+  client_connections.by_store.at(0).id.reset();
+  client_connections.by_store.at(0).next_attempt_at = kNoDeadline;
+  add_records(100);
+  run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_lag() >= 2s || count_missing_records() == 0), "get_lag");
+  run_for(9s);
+  EXPECT_EQ(count_missing_records(), 0);
 }
 
 TEST_F(CopyTest, RefillsPartnerThatLostAllDisks) {
