@@ -18,8 +18,8 @@ class SendQueue {
   // Returns false if the outbox was empty.
   bool take_outbox(MonotonicTime now);
   [[nodiscard]] bool is_empty() const { return unsent_.empty(); }
-  // Returns when to write, unless is_empty(). A few acknowledgements wait for other messages, so
-  // that they need no segment of their own (journal/1462-batches-and-segments.md).
+  // Returns when to write, unless is_empty(). A few phones' acknowledgements wait for other
+  // messages, so that they need no segment of their own (journal/1462-batches-and-segments.md).
   [[nodiscard]] MonotonicTime get_write_time() const { return write_time_; }
   // Removes the messages of the oldest take_outbox().
   void write_batch(MonotonicTime now, absl::FunctionRef<void(const EnvelopeBatch::Entry&)> write);

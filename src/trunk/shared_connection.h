@@ -44,7 +44,7 @@ struct SharedConnection {
 
   std::mutex outbox_mutex;
   Bytes outbox;                   // From EnvelopeBatch::move_entries().
-  bool is_outbox_urgent = false;  // It has more than acknowledgements.
+  bool is_outbox_urgent = false;  // It has more than phones' acknowledgements.
 };
 
 }  // namespace sigedge::trunk

@@ -12,10 +12,13 @@ namespace {
 // A worker that finds this much input has fallen behind.
 constexpr std::size_t kMinBacklogSize = std::size_t{256} << 10;
 
-bool is_acknowledgement(ByteView message) {
+// A gateway's has no identity, and must not wait: if the gateway fails meanwhile, the phone repeats
+// a request that the core already has.
+bool is_phone_acknowledgement(ByteView message) {
   const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
   const RelayedFrame* relayed = decoded ? find_relayed_frame(*decoded) : nullptr;
-  return relayed != nullptr && !relayed->frame.empty() && relayed->frame.front() == AckFrame::kType;
+  return relayed != nullptr && !relayed->identity.empty() && !relayed->frame.empty() &&
+         relayed->frame.front() == AckFrame::kType;
 }
 
 }  // namespace
@@ -38,7 +41,7 @@ bool WorkerTrunks::send_message(TrunkId trunk_id, ByteView message) {
     return false;
   if (connection.batch.is_empty()) written_ids_.push_back(entry->first);
   connection.batch.add_message(get_peer_index(trunk_id), message);
-  connection.is_batch_urgent = connection.is_batch_urgent || !is_acknowledgement(message);
+  connection.is_batch_urgent = connection.is_batch_urgent || !is_phone_acknowledgement(message);
   trunk.written_byte_count += message.size();
   output_task_.schedule();
   return true;
