@@ -257,7 +257,7 @@ def test_calls_and_registrations_outlast_a_region(network, start_phone, fail_reg
 
 def test_draining_a_cell_and_then_its_region_ends_no_call(start_cluster, ports):
     """The first drain moves the callee within region 0, and the second to region 1."""
-    flags = {"cells_per_region": 2, "proxies": 2}
+    flags = {"cells_per_region": 2, "proxies": 2, "core_transport": "tls"}
     with start_network(start_cluster, ports, 2, **flags) as network:
         with network.open_phone_factory(ports) as start_phone:
             caller, callee = start_phone(region=1), start_phone(region=0)
