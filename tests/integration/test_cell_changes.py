@@ -28,17 +28,18 @@ def assert_refused(cluster, message, *arguments):
 
 
 def restart_from_plan(cluster, node):
-    """Drain the node, and start it as a service manager does."""
+    """Start the node as a service manager does. A proxy first drains."""
     node.command = [str(SIGEDGE), "cluster", "exec", node.name, "--dir", str(cluster.directory)]
-    node.send_signal(signal.SIGTERM)
-    node.wait_for_exit()
+    if node.role == "proxy":
+        node.send_signal(signal.SIGTERM)
+        node.wait_for_exit()
     node.restart()
     cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize(
     "executable",
-    [SIGEDGE, pytest.param(RELEASED_SIGEDGE, marks=require_release())],
+    [SIGEDGE, pytest.param(RELEASED_SIGEDGE, marks=[require_release(), pytest.mark.slow])],
     ids=["current", "released"],
 )
 def test_running_cluster_becomes_cell_0_without_a_handshake(start_cluster, executable):

@@ -63,9 +63,13 @@ def test_released_data_works_before_and_after_the_plan_is_upgraded(tmp_path, por
         cluster.restart_servers()
         check_released_state(cluster)
 
-        cluster.run_admin_command("cluster", "upgrade")
-        cluster.restart_servers()
-        check_released_state(cluster)
+        init_command = ["cell", "init", "west-a", "--region", "west"]
+        result = cluster.run_admin_command(*init_command, expected_status=1)
+        assert "run `sigedge cluster upgrade` first" in result.stderr
+        for command in (["cluster", "upgrade"], init_command):
+            cluster.run_admin_command(*command)
+            cluster.restart_servers()
+            check_released_state(cluster)
         assert all((store.data_directory / "cluster-id").exists() for store in cluster.stores)
     shutil.rmtree(directory / "data")
 
