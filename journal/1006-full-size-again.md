@@ -39,3 +39,7 @@ A third copy would, for half as many message packets again, on links that a zone
 | `two-slow-links`: lost; peak packet rate; late second routes | 0; 1.13; 0 | 4; 1.48; 26,835 |
 
 The third route costs [7% more CPU time](1003-cost-of-three-routes.md).
+
+## The second run
+
+**Question.** Does a phone's own order of addresses remove the cold start's tail, and does a second set of machines also lose nothing?

@@ -47,9 +47,12 @@ void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
   const TrafficClass traffic_class =
       select_probe_class(inputs.is_in_call, context.has_pending_messages);
   if (traffic_class != probe_class_ && traffic_class != TrafficClass::kNewRoute) backoff_count_ = 0;
+  // A whole cell's idle phones are probing, and a partner that refuses them still gets each packet.
   const Duration delay =
-      std::min(compute_backoff(Path{}.get_probe_timeout(), 2 * backoff_count_ - 2),
-               context.round_period / (context.has_pending_messages ? 4 : 1));
+      traffic_class == TrafficClass::kNewRoute
+          ? context.round_period / (backoff_count_ == 1 ? 2 : 1)
+          : std::min(compute_backoff(Path{}.get_probe_timeout(), 2 * backoff_count_ - 2),
+                     context.round_period / (context.has_pending_messages ? 4 : 1));
   // The first probe may take any token. An admission check, which finds a flow that neither cell
   // has, goes before the later ones.
   const bool may_probe =

@@ -473,11 +473,10 @@ void PathModel::repair_routes(PathContext& context) {
   }
 }
 
-// A CLOSE would cut off the acknowledgements of the messages that were sent through it.
+// An earlier CLOSE could cut off an acknowledgement, or make both cells tell a gateway that they
+// lack the phone.
 void PathModel::close_other_cell_route(PathContext& context, Route& route) {
-  const bool is_needed = context.has_pending_messages || count_working_routes() < required_count_;
-  if (route.path.state == State::kClosed || (is_needed && !context.is_due(cell_entry_deadline_)))
-    return;
+  if (route.path.state == State::kClosed || !context.is_due(cell_entry_deadline_)) return;
   if (context.try_spend(Priority::kNeeded)) context.output.send_close(route);
   route.path = {};
 }

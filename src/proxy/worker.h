@@ -7,6 +7,7 @@
 #include "protocol/datagram.h"
 #include "protocol/flow_record.h"
 #include "protocol/traffic_key_deriver.h"
+#include "proxy/arrival_ramp.h"
 #include "proxy/client_epoch_table.h"
 #include "proxy/flow_table.h"
 #include "proxy/fragment_queue.h"
@@ -213,6 +214,7 @@ class Worker {
   std::optional<OverloadFrame> overload_frame_;
   PeerMonitor peers_;
   RouteCapacity capacity_{.weight = options_.weight};
+  ArrivalRamp arrival_ramp_;
   RouteAllowance arrival_allowance_;  // Of idle phones from another cell.
   KeepaliveDelayMeter keepalive_delays_{options_.keepalive.interval};
   NoticeScan notices_;

@@ -12,6 +12,10 @@ namespace {
 // visibly to a fleet's packets. A phone whose key is removed has no service until it renews.
 constexpr Duration kDrainNoticeDelay = 20ms;
 constexpr Duration kRenewalNoticeDelay = 1ms;
+// Idle phones from another cell that a proxy admits at once: per second in any case, and in one
+// interval for each route that it has. The latter adds a third to its packets.
+constexpr double kMinArrivalRate = 100;
+constexpr double kBaseArrivalsPerRoute = 1.0 / 15;
 
 }  // namespace
 
@@ -106,11 +110,16 @@ bool Worker::add_route_updates(const Flow& flow, const FrameList& frames, bool i
 bool Worker::admit_discovery(TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::kPathCheck) return true;
   if (is_link_congested()) return false;
-  return traffic_class != TrafficClass::kNewRoute ||
-         (overload_.get_level() < ShedLevel::kHandshakes &&
-          (!capacity_.is_rate_measured ||
-           arrival_allowance_.try_admit_route(now_, capacity_.route_rate, options_.worker_count,
-                                              RouteNeed::kMove)));
+  if (traffic_class != TrafficClass::kNewRoute) return true;
+  const double base_rate =
+      std::max<double>(kMinArrivalRate / static_cast<double>(options_.worker_count),
+                       kBaseArrivalsPerRoute * static_cast<double>(flows_.get_flow_count()) /
+                           (options_.keepalive.interval / 1.0s));
+  return overload_.get_level() < ShedLevel::kHandshakes &&
+         (!capacity_.is_rate_measured ||
+          arrival_allowance_.try_admit_route(now_, capacity_.route_rate, options_.worker_count,
+                                             RouteNeed::kMove)) &&
+         arrival_ramp_.try_admit_phone(now_, base_rate);
 }
 
 void Worker::send_notices() {

@@ -61,6 +61,19 @@ TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
   }
 }
 
+TEST_F(GuestAdmissionTest, IdleGuestsRateGrowsFromAFractionOfTheDemand) {
+  std::vector<int> admitted_counts(10);
+  for (int& admitted_count : admitted_counts) {
+    for (int count = 0; count < 500; ++count) {
+      if (count % 25 == 0) advance_time(Worker::kTickInterval);
+      admitted_count += is_discovery_read(TrafficClass::kNewRoute) ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(admitted_counts[0], 100);
+  EXPECT_EQ(admitted_counts[1], 130);
+  EXPECT_EQ(admitted_counts.back(), 500);
+}
+
 TEST_F(GuestAdmissionTest, IdleGuestsGetTheMeasuredRoomAndCallsPassACongestedLink) {
   worker_->set_capacity({.route_rate = 400, .is_rate_measured = true});
   int admitted_count = 0;
