@@ -31,7 +31,7 @@ class CallPacer {
   static constexpr double kMaxRateFactor = 1.15;
   // A rate that the worker could serve at this cost is never limited, whatever the recent one.
   static constexpr int kRequestsPerInvite = 5;
-  static constexpr Duration kHoldTime = 4s;
+  static constexpr Duration kHoldTime = 3s;  // After the second for which an overload is held.
   static constexpr Duration kMaxBurst = 500ms;
 
   double recent_invite_count_ = 0;  // It decays exponentially.

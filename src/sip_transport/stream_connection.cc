@@ -19,6 +19,8 @@ constexpr std::size_t kMinOpenWindowSize = 4096;
 // Linux sends a segment that exceeds the peer's window only when its persist timer expires, which
 // takes seconds after a stall. On loopback, a segment could otherwise have 64 KiB.
 constexpr int kMaxSegmentSize = kMinOpenWindowSize;
+// It ends before the loop's next batch. Until then, a failure makes the phone repeat the message.
+constexpr Duration kFirstPollDelay = 200us;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 // After this long without an acknowledgement, the host's congestion control replaces Reno
@@ -221,7 +223,7 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   if (!message.is_probe && should_await_peer_window(now, message)) return false;
   if (!write_bytes(message.content)) return false;
   if (unacknowledged_.empty()) {
-    poll_timer_.start_at(now + kMinPollInterval);
+    poll_timer_.start_at(now + kFirstPollDelay);
     stream_->reset_on_destruction();
   }
   message.content = Bytes();
