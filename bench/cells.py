@@ -129,7 +129,9 @@ def main() -> None:
     for role in ("proxy", "gateway", "store", "control"):
         for layout, usage_by_role in results.items():
             nodes = usage_by_role[role]
-            columns = [f"{statistics.mean(values):.1f}; {max(values):.1f}" for values in zip(*nodes)]
+            columns = [
+                f"{statistics.mean(values):.1f}; {max(values):.1f}" for values in zip(*nodes)
+            ]
             print(f"| {role} | {layout} | {len(nodes)} | {' | '.join(columns)} |")
 
 

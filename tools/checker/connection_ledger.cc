@@ -15,6 +15,13 @@ void ConnectionLedger::record_refusal(std::uint32_t phone_index, RunTime retry_a
   }
 }
 
+void ConnectionLedger::record_flow(std::uint32_t phone_index, RunTime now) {
+  const auto entry = waits_.find(phone_index);
+  if (entry == waits_.end() || entry->second.granted_at) return;
+  entry->second.granted_at = now;
+  entry->second.cell_index = routes_.get_cells(phone_index).home;
+}
+
 void ConnectionLedger::stop_waiting(std::uint32_t phone_index, RunTime now) {
   if (const auto entry = waits_.extract(phone_index)) judge_wait(phone_index, entry.mapped(), now);
 }
@@ -25,9 +32,12 @@ void ConnectionLedger::finish_run(RunTime now) {
 }
 
 void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Wait& wait, RunTime now) {
-  const RunTime deadline = routes_.extend_by_link_outages(
-      phone_index,
-      {wait.start, routes_.get_timeline().compute_connect_deadline(wait.cell_index, wait.start)});
+  const FaultTimeline& timeline = routes_.get_timeline();
+  RunTime deadline = timeline.compute_connect_deadline(wait.cell_index, wait.start);
+  if (wait.granted_at)
+    deadline =
+        timeline.find_replacement_deadline(wait.cell_index, *wait.granted_at).value_or(deadline);
+  deadline = routes_.extend_by_link_outages(phone_index, {wait.start, deadline});
   if (now <= deadline) return;
   record_.add_phone_violation(
       "P6: a phone got no working flow in time",

@@ -15,6 +15,8 @@ class ConnectionLedger {
   void start_waiting(std::uint32_t phone_index, RunTime now);
   // If other phones have been admitted meanwhile, the wait starts again at `retry_at` (P6).
   void record_refusal(std::uint32_t phone_index, RunTime retry_at);
+  // Call it after RouteLedger::record_flow(). The flow may yet fail to work.
+  void record_flow(std::uint32_t phone_index, RunTime now);
   // Judges the wait, if there is one.
   void stop_waiting(std::uint32_t phone_index, RunTime now);
   void finish_run(RunTime now);
@@ -23,7 +25,8 @@ class ConnectionLedger {
   struct Wait {
     RunTime start;
     std::uint64_t established_count = 0;  // Of all phones, when the wait was recorded.
-    std::uint8_t cell_index = 0;          // The home of its previous flow.
+    std::uint8_t cell_index = 0;  // The home of its first new flow, or else of its previous one.
+    std::optional<RunTime> granted_at;  // Of that new flow.
   };
 
   void judge_wait(std::uint32_t phone_index, const Wait& wait, RunTime now);

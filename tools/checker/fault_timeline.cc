@@ -114,7 +114,6 @@ bool FaultTimeline::are_regions_cut(std::size_t first_region, std::size_t second
 }
 
 RunTime FaultTimeline::compute_connect_deadline(std::uint8_t cell_index, RunTime time) const {
-  if (const auto deadline = find_replacement_deadline(cell_index, time)) return *deadline;
   const Interval attempt{time, time + timing::kHandshakeTimeout};
   return std::min(
       cells_[cell_index].compute_connect_deadline(time),

@@ -202,9 +202,9 @@ std::vector<Interval> RouteLedger::list_cell_blackouts(std::uint32_t phone_index
 }
 
 RunTime RouteLedger::find_route_loss_time(std::uint32_t phone_index, RunTime now) {
-  return update_phone(phone_index, now).has_open_blackout
-             ? blackouts_[phone_index].back().interval.start
-             : now;
+  const PhoneState& phone = update_phone(phone_index, now);
+  if (phone.has_open_blackout) return blackouts_[phone_index].back().interval.start;
+  return phone.route_count == 0 ? phone.repair_start : now;
 }
 
 int RouteLedger::count_routes(std::uint32_t phone_index, RunTime now) {

@@ -34,6 +34,8 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
   if (connection.error) return *connection.error;
   const Result<bool> has_routes = wait_for_routes(scenario, generator);
   if (!has_routes) return has_routes.error();
+  const Result<> copied = wait_for_copies(supervisor.get_plan(), scenario.topology.max_copy_lag);
+  if (!copied) return copied.error();
   FaultInjector injector(scenario, supervisor, network, core_pool);
   if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
   const Result<> prefaulted = prefault_memory(scenario.generator.prefault_byte_count);

@@ -19,6 +19,7 @@ namespace {
 
 using cluster::Role;
 
+constexpr const char* kCopyLagMetricName = "sigedge_store_copy_lag_seconds";
 constexpr Duration kScrapeTimeout = 500ms;
 // A running store's compaction can remove a file during a listing.
 constexpr int kMaxListingAttemptCount = 3;
@@ -92,6 +93,19 @@ std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& s
       processes.push_back({&node, *pid});
   }
   return processes;
+}
+
+Result<> wait_for_copies(const cluster::Plan& plan, Duration max_lag) {
+  constexpr Duration kTimeout = 30s;
+  const MonotonicTime deadline = net::read_monotonic_time() + kTimeout;
+  const auto has_lag = [&](const cluster::Node& node) {
+    if (node.role != Role::kStore || node.is_spare) return false;
+    const auto metrics = service::fetch_metrics(node.admin_address, kScrapeTimeout);
+    return !metrics || metrics->sum_values(kCopyLagMetricName) > checker::to_seconds(max_lag);
+  };
+  return wait_until([&] {
+    return std::ranges::none_of(plan.nodes, has_lag) || net::read_monotonic_time() > deadline;
+  });
 }
 
 NodeMonitor::NodeMonitor(MonotonicTime origin, Duration duration, bool includes_generator,
@@ -196,7 +210,7 @@ void NodeMonitor::add_metrics(const cluster::ProcessEntry& process,
                               const service::MetricSamples& metrics, checker::ResourceBin& bin) {
   ProcessCounters& counters = counters_by_pid_[process.pid];
   counters.flow_count = static_cast<std::uint64_t>(metrics.sum_values("sigedge_flows"));
-  bin.copy_lag_s = std::max(bin.copy_lag_s, metrics.sum_values("sigedge_store_copy_lag_seconds"));
+  bin.copy_lag_s = std::max(bin.copy_lag_s, metrics.sum_values(kCopyLagMetricName));
   for (const service::MetricSample& sample : metrics.samples) {
     if (!sample.name.ends_with("_total") || sample.name.ends_with("_seconds_total")) continue;
     const std::string name = format_counter_name(sample);

@@ -11,6 +11,9 @@
 namespace sigedge::load {
 
 std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& supervisor);
+// Waits until no store reports a copy lag above `max_lag`, as each does until its first comparison
+// with the partner. After a timeout the run goes on, and its check reports the lag.
+Result<> wait_for_copies(const cluster::Plan& plan, Duration max_lag);
 
 // Samples the CPU time, memory and metrics of this machine's nodes on its own thread, and lists the
 // stores' disks afterwards.

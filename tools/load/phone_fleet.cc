@@ -452,6 +452,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   state_.control_rates.record_flow(phone_index, now, listed);
   state_.routes.record_flow(phone_index, now - state_.origin, listed, phone.nat.get_timeout());
   const std::size_t region_index = state_.get_phone_region(phone_index);
+  state_.connections.record_flow(phone_index, now - state_.origin);
   state_.homes.record_flow(phone_index, region_index, now - state_.origin);
   // A phone keeps its first token, unless that is of another region.
   if (!has_had_flow || region_index != state_.scenario.topology.get_cell_region(

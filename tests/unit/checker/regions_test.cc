@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "checker/connection_ledger.h"
 #include "checker/flow_ledger.h"
 #include "checker/home_ledger.h"
 #include "checker/message_ledger.h"
@@ -246,8 +247,17 @@ TEST_F(RegionsTest, FlowWithoutCopyMustBeReplacedAfterItsSilenceTimeout) {
 }
 
 TEST_F(RegionsTest, NewPhoneOfLostCellMustGetAFlowElsewhere) {
+  ConnectionLedger connections(record, routes);
+  advance_to(9s);
+  connections.start_waiting(0, 5s);
+  start_flow(0, 0);
+  connections.record_flow(0, now);
   add_cell_faults(0, {10s});
-  EXPECT_EQ(routes.get_timeline().compute_connect_deadline(0, 20s), 45s);
+  connections.stop_waiting(0, 175s);
+  EXPECT_THAT(describe_violations(record), IsEmpty());
+  connections.start_waiting(0, 10s);
+  connections.stop_waiting(0, 36s);
+  EXPECT_THAT(describe_violations(record), ElementsAre(HasSubstr("expected at most 25.0 s")));
 }
 
 TEST_F(RegionsTest, RecordsNeedCopiesUnlessRegionsAreCut) {
