@@ -40,7 +40,7 @@ Three things are excused beyond a phone without a route: a message across a cut;
 | With clocks 90 s apart, the messages that are pending at the move are lost | A message keeps its deadline | Known issue |
 | A request for a cut-off cell had no answer after 12 s | It waited 10 s at each of two gateways | Fixed |
 | A guest with one route at home stayed with a paused partner | Its home's route gave it no plan | Fixed |
-| With an interval of 30 s, 10 of 10,000 guests took 41 s | The partner's new ramp refused their probe late in the round, and the next is half a round later | Known issue |
+| With an interval of 30 s, 10 of 10,000 guests took 41 s | The partner's new ramp refused their probe late in the round, and the next is half a round later | Fixed: 32.2 s |
 | A partner's own phones notice its guests | See [the headroom](1541-headroom-of-a-partner.md) | Known issue |
 
 ## Results

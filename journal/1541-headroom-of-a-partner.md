@@ -34,4 +34,4 @@ A proxy that is short of CPU time makes guests wait, and serves its own phones a
 I had expected two times to suffice, with guests a little late. But a guest costs up to three times its steady packets while it arrives, for probes, challenges, record reads and two routes at once.
 
 With the ramp, links of three times gave 8.5 s and 121 ms, and links of two times 49 s and 655 ms, with 3 lost routes and 238 lost messages.
-CPU time of three times then missed the bound: the ramp refuses for 5 s, a whole interval here, so a quarter of the 20,000 guests were late, and the last took 13.8 s.
+CPU time of three times then missed the bound: the ramp refuses for 5 s, a whole interval here, so a quarter of the 20,000 guests were late, and the last took 12.3 s.
