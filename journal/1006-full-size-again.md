@@ -43,3 +43,14 @@ The third route costs [7% more CPU time](1003-cost-of-three-routes.md).
 ## The second run
 
 **Question.** Does a phone's own order of addresses remove the cold start's tail, and does a second set of machines also lose nothing?
+
+**Yes to both.** At 6b2e34aa, the run is valid, lost **0 of 12,503,925** messages, and no phone handshook again. No message reached the core twice without a gateway's failure. Five second routes were late.
+
+| Phase | Time, or added delay | Why the last were last |
+|---|---|---|
+| Connecting | 148 s; half of the phones by 65 s, 90% by 126 s. A proxy's CPUs: 3.0 computing, 2.4 kernel, 0.7 stolen, 1.8 idle | The links: keepalives leave less and less of them. 1.8 million handshakes were refused, and 737,000 failed |
+| Without a fault | Median 16 ms; p99 44 ms; p99.9 77 ms | |
+| A proxy crashes | Takeover p99.9 of 87 ms uplink and **533** downlink | About 7 of 5,448 messages waited for the gateway's timeout of 500 ms |
+| A zone is lost | **545 ms** uplink and 67 downlink | The slow seconds are those in which one proxy had 2.3 to 3.7 CPUs stolen, and queued for 0.1 to 0.9 s |
+
+The processes took 21.3 cores in the proxies, 3.5 in the gateways, which is 70 µs a message, and 2.2 in the stores.
