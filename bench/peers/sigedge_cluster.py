@@ -19,7 +19,7 @@ PROXY_COUNT = 3
 ROLES = ["proxy"] * PROXY_COUNT + ["store"] * 3 + ["gateway"]
 LOAD = BINARY_DIRECTORY / "sigedge-load"
 CORE_OPTION = f"--cores={GENERATOR_IP}:5060"
-START_UP_S = 5
+START_UP_S = 15
 MIN_CONNECT_RATE_PER_S = 700 * GENERATOR_THREAD_COUNT
 WARM_UP_S = 3
 
