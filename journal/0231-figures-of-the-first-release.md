@@ -44,7 +44,7 @@ next keepalive.
 | 450,000 messages/s on 4 cores, near-linear to 8 workers | Every message is delivered, with `max_data_path_load = 1`, but 4 workers are saturated |
 | Gateway: 100,000 messages/s per core | Met in all runs of group `gateway` with 1 and 2 workers (p99 of 3 to 10 ms), and in 2 of 3 runs with 4 ([runs](0065-gateway-rate.md#runs-with-the-checker)) |
 | Handshake under 0.7 ms | Met on OpenSSL 3.5 at 2,000/s: 0.56 to 0.64 ms. **Missed** at a production proxy's 170/s (0.86 to 1.09 ms) and on Debian 12's 3.0 (0.77 to 1.31 ms). The same binaries run on both (`bench/handshake/measure_handshakes.py`) |
-| Store: 40,000 writes/s with 300,000 reads/s; catch-up in 5 s | Met. See [store.md](../docs/store.md#measurements) |
+| Store: 40,000 writes/s with 300,000 reads/s; catch-up in 5 s | Met. See [performance.md](../docs/performance.md#stores) |
 
 ## Load
 
@@ -74,7 +74,7 @@ A proxy also keeps 8 bytes for each unexpired flow that it has evicted. It refus
 worker runs, or waits for a core, over 85% of the time.
 
 The constants come from `scenarios/benchmarks/takeover-kill.toml`, `one-proxy.toml` and
-`deployment.toml` (without segmentation offload) on 32 cores, the [store benchmark](../docs/store.md#measurements), a saturated gateway worker, and
+`deployment.toml` (without segmentation offload) on 32 cores, the [store benchmark](../docs/performance.md#stores), a saturated gateway worker, and
 `scenarios/machines/zone-loss-1-million.toml`. They were not fitted to the run below.
 
 | 10 million flows, 1,020 proxies, steady state | Predicted | Measured |

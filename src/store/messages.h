@@ -1,4 +1,4 @@
-// The store protocol, which docs/store-protocol.md specifies. The side that opened a connection
+// The store protocol, which docs/store.md specifies. The side that opened a connection
 // sends requests, and the other replies.
 #pragma once
 
