@@ -4,7 +4,7 @@ Each is a pair of runs in which the deciding party receives the same input, and 
 
 ## A thief who knows another device's instance name
 
-A device that restarts with a renewed certificate keeps its binding and its calls ([sip.md](../docs/sip.md#a-new-certificate)). It has kept nothing, so it presents a valid certificate of the identity, and its instance name.
+A device that restarts with a renewed certificate keeps its binding and its calls ([sip.md](../docs/trunk.md#extensions-for-a-core)). It has kept nothing, so it presents a valid certificate of the identity, and its instance name.
 The thief presents the same two, and either certificate may be the older ([0548](0548-thief-unregisters-other-devices.md)).
 
 - *One binding for each certificate* protects the binding, but not the calls: both Paths name one endpoint, whose newest flow is the thief's.
