@@ -1,5 +1,7 @@
 #include "simulator/packet.h"
 
+#include <fmt/format.h>
+
 namespace sigedge::simulator {
 namespace {
 

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
+#include "base/bytes.h"
+#include "base/result.h"
 #include "net/event_loop.h"
+#include "net/file_descriptor.h"
 #include "net/loop_thread.h"
 
 namespace sigedge::load {
