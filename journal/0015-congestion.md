@@ -19,7 +19,7 @@ packet. So retransmissions lower the goodput, and below the demand the state sus
 
 ## Phones, change by change
 
-`tests/unit/client/congestion_test.cc` runs 1,000 production clients through such a limit in simulated time, with the production
+`tests/unit/client/routes/congestion_test.cc` runs 1,000 production clients through such a limit in simulated time, with the production
 mix of keepalives and messages. Cells are seconds until the last drop, after a 50x message surge / after a 45 s outage. "Never" means
 that drops lasted to the end, 120 or 180 s later. Each row includes those above it.
 

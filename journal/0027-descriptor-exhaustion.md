@@ -1,6 +1,6 @@
 # Running out of file descriptors
 
-**Problem.** `tests/integration/test_descriptor_limit.py` starts each program at every limit from 4 up, and lowers the limit of running nodes.
+**Problem.** `tests/integration/deployment/test_descriptor_limit.py` starts each program at every limit from 4 up, and lowers the limit of running nodes.
 
 | Situation | Before | Now |
 |---|---|---|

@@ -8,7 +8,7 @@ the product.
 
 ## Method
 
-`tests/integration/test_promise_audit.py` runs 12 real agents, one Python client and its own SIP core
+`tests/integration/audits/test_promise_audit.py` runs 12 real agents, one Python client and its own SIP core
 at 300 messages/s for two minutes, with 2 workers in each proxy and gateway. It kills, pauses,
 isolates, wipes, rolls back, adds and drains nodes, floods a proxy with handshakes, and restarts
 everything. A fault lasts 6 s, so that waiting for the node cannot meet the 5 s bound.

@@ -50,4 +50,4 @@ the units still have not run under systemd.
   classes overriding `SenderLink`. The repeated logic that mattered, the scheme test, was too short
   for it to find.
 - `Node::get_config` and an `SO_KEEPALIVE` call on an inheriting socket were unused, and are removed.
-- `cli/main.cc` and `proxy/handshake_service.cc` exceed 400 lines, but each has one job.
+- `cli/main.cc` and `proxy/handshake/handshake_service.cc` exceed 400 lines, but each has one job.

@@ -3,7 +3,7 @@
 ## Problem
 
 Agent and gateway were a stateless proxy, which RFC 3261 section 16.1 does not allow between UDP and TCP.
-`tests/integration/test_sip_transactions.py` shows the result on aa7a684. After a 2 s access outage, every
+`tests/integration/calls/test_sip_transactions.py` shows the result on aa7a684. After a 2 s access outage, every
 retransmission of a MESSAGE reached the TCP side, in both directions. After 12 s, a 486 and a CANCEL from a TCP core
 were lost for good, so one caller never got a final response and one phone kept ringing.
 

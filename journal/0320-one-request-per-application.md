@@ -5,7 +5,7 @@
 Kamailio repeats a request through another gateway after 0.5 s. To the flow that is a new message, so only SIP can
 recognize it. In 701cdaf that logic was a branch of `TransactionLayer` that only the agent ran, although client.md called
 the library a reliable transport: 1 s radio gaps executed MESSAGEs twice, and rang a cancelled call again. When the
-agent's table was full, it forwarded without state. `tests/integration/test_request_copies.py` fails on 701cdaf for both
+agent's table was full, it forwarded without state. `tests/integration/calls/test_request_copies.py` fails on 701cdaf for both
 C interfaces, and for the agent's full table.
 
 `TransactionLayer` served both roles through an `is_agent_` flag, with one record type for both. It could not go into the

@@ -31,7 +31,7 @@ Entry 0303 names 0.1.0 as well, but the test skips that release. Without the ski
 **Cost.** For those 10 s, a single unnamed copy whose hash selects the returning gateway waits for one retransmission. For the first second or two, two copies can be
 diverted to different gateways, and also wait for one.
 
-`tests/unit/gateway/partition_test.cc` connects three proxies' and six gateway workers' trunks, and reopens them in ten orders:
+`tests/unit/gateway/relay/partition_test.cc` connects three proxies' and six gateway workers' trunks, and reopens them in ten orders:
 
 | Case | Orders that failed before | Now |
 |---|---|---|

@@ -60,4 +60,4 @@ tell it of a later map could still reuse a version. It would then be refused, an
 
 ## Tests
 
-`tests/integration/test_partition_map.py` and `MapConflictTest`. Every case fails on release 0.3.0.
+`tests/integration/store/test_partition_map.py` and `MapConflictTest`. Every case fails on release 0.3.0.

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "crypto/system_random.h"
-#include "proxy/worker.h"
+#include "proxy/worker/worker.h"
 
 namespace sigedge::proxy {
 namespace {

@@ -2,7 +2,7 @@
 #include <ctime>
 #include <list>
 
-#include "client/handshake_driver.h"
+#include "client/driver/handshake_driver.h"
 #include "crypto/system_random.h"
 #include "protocol/timing.h"
 

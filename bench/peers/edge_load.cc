@@ -14,12 +14,12 @@
 #include <list>
 #include <random>
 
-#include "load/tls_phone.h"
+#include "load/listeners/tls_phone.h"
 #include "net/loop_thread.h"
 #include "net/udp.h"
 #include "service/node_config.h"
-#include "sip/response.h"
-#include "sip/stream_framer.h"
+#include "sip/message/response.h"
+#include "sip/message/stream_framer.h"
 
 namespace sigedge {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "net/clock.h"
 #include "net/file_descriptor.h"
-#include "store/digest_index.h"
-#include "store/record_database.h"
+#include "store/disk/digest_index.h"
+#include "store/disk/record_database.h"
 
 namespace sigedge::bench {
 namespace {

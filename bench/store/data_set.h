@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "protocol/cell_map.h"
-#include "protocol/flow_record.h"
+#include "protocol/records/flow_record.h"
+#include "protocol/routing/cell_map.h"
 
 namespace sigedge::bench {
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <random>
 
-#include "checker/histogram.h"
+#include "checker/record/histogram.h"
 #include "data_set.h"
 #include "net/loop_thread.h"
-#include "store/store_client.h"
+#include "store/client/store_client.h"
 
 namespace sigedge::bench {
 

@@ -7,10 +7,10 @@
 #include <fstream>
 #include <thread>
 
-#include "cluster/cell_files.h"
-#include "cluster/initial_map.h"
-#include "cluster/polling.h"
-#include "cluster/supervisor.h"
+#include "cluster/operations/initial_map.h"
+#include "cluster/operations/polling.h"
+#include "cluster/operations/supervisor.h"
+#include "cluster/plan/cell_files.h"
 #include "load_client.h"
 #include "region_link.h"
 #include "service/admin_client.h"

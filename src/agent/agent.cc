@@ -2,8 +2,8 @@
 
 #include "crypto/system_random.h"
 #include "service/descriptor_guard.h"
-#include "sip/contact_alias.h"
-#include "sip/trusted_headers.h"
+#include "sip/gateway/trusted_headers.h"
+#include "sip/tokens/contact_alias.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::agent {

@@ -6,9 +6,9 @@
 
 #include "agent/config.h"
 #include "agent/state_file.h"
-#include "client/connection.h"
-#include "sip/agent_rules.h"
-#include "sip/agent_transactions.h"
+#include "client/driver/connection.h"
+#include "sip/phone/agent_rules.h"
+#include "sip/phone/agent_transactions.h"
 #include "sip_transport/message_metrics.h"
 #include "sip_transport/transport_layer.h"
 

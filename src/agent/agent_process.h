@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/config.h"
-#include "client/connection.h"
+#include "client/driver/connection.h"
 
 namespace sigedge::agent {
 

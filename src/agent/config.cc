@@ -2,10 +2,10 @@
 
 #include <sys/utsname.h>
 
-#include "client/token.h"
+#include "client/handshake/token.h"
 #include "net/file.h"
 #include "service/node_config.h"
-#include "sip/syntax.h"
+#include "sip/message/syntax.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::agent {

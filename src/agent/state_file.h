@@ -4,7 +4,7 @@
 #include <string>
 
 #include "agent/config.h"
-#include "client/connection.h"
+#include "client/driver/connection.h"
 #include "net/loop_thread.h"
 
 namespace sigedge::agent {

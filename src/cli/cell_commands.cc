@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/table.h"
-#include "cluster/cell_changes.h"
-#include "cluster/cell_files.h"
+#include "cluster/operations/cell_changes.h"
+#include "cluster/plan/cell_files.h"
 
 namespace sigedge::cli {
 namespace {

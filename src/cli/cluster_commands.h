@@ -1,8 +1,8 @@
 // sigedge cluster, sigedge add and sigedge drain.
 #pragma once
 
-#include "cluster/operations.h"
-#include "cluster/supervisor.h"
+#include "cluster/operations/operations.h"
+#include "cluster/operations/supervisor.h"
 
 namespace sigedge::cli {
 

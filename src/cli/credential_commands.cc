@@ -1,7 +1,7 @@
 #include "cli/credential_commands.h"
 
 #include "base/quote.h"
-#include "protocol/flow_record.h"
+#include "protocol/records/flow_record.h"
 
 namespace sigedge::cli {
 namespace {

@@ -1,7 +1,7 @@
 // sigedge cert.
 #pragma once
 
-#include "cluster/certificates.h"
+#include "cluster/plan/certificates.h"
 
 namespace sigedge::cli {
 

@@ -9,9 +9,9 @@
 
 #include "cli/identity_aliases.h"
 #include "cli/table.h"
-#include "cluster/cell_tasks.h"
-#include "cluster/running_nodes.h"
-#include "control/phone_reports.h"
+#include "cluster/operations/cell_tasks.h"
+#include "cluster/operations/running_nodes.h"
+#include "control/diagnostics/phone_reports.h"
 #include "net/message_channel.h"
 #include "protocol/listener_endpoint.h"
 

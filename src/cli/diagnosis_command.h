@@ -1,7 +1,7 @@
 // sigedge flow show.
 #pragma once
 
-#include "cluster/plan.h"
+#include "cluster/plan/plan.h"
 
 namespace sigedge::cli {
 

@@ -2,10 +2,10 @@
 
 #include "cli/identity_aliases.h"
 #include "cli/table.h"
-#include "cluster/cell_tasks.h"
-#include "cluster/operations.h"
+#include "cluster/operations/cell_tasks.h"
+#include "cluster/operations/operations.h"
 #include "service/key_ring_file.h"
-#include "store/record_listing.h"
+#include "store/disk/record_listing.h"
 
 namespace sigedge::cli {
 namespace {

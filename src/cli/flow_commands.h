@@ -1,7 +1,7 @@
 // sigedge flow records.
 #pragma once
 
-#include "cluster/admin_connection.h"
+#include "cluster/operations/admin_connection.h"
 
 namespace sigedge::cli {
 

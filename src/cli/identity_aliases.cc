@@ -9,11 +9,11 @@
 
 #include "base/phone_uri.h"
 #include "base/quote.h"
-#include "cluster/config_edits.h"
+#include "cluster/plan/config_edits.h"
 #include "net/clock.h"
-#include "protocol/flow_record.h"
-#include "protocol/revocations.h"
-#include "sip/gateway_rules.h"
+#include "protocol/records/flow_record.h"
+#include "protocol/records/revocations.h"
+#include "sip/gateway/gateway_rules.h"
 
 namespace sigedge::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
-#include "cluster/admin_connection.h"
-#include "protocol/revocations.h"
+#include "cluster/operations/admin_connection.h"
+#include "protocol/records/revocations.h"
 
 namespace sigedge::cli {
 

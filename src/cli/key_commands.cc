@@ -4,7 +4,7 @@
 #include <functional>
 #include <utility>
 
-#include "cluster/plan.h"
+#include "cluster/plan/plan.h"
 #include "service/directory_lock.h"
 
 namespace sigedge::cli {

@@ -14,7 +14,7 @@
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
 #include "cli/status_command.h"
-#include "cluster/operations.h"
+#include "cluster/operations/operations.h"
 #include "crypto/aead_support.h"
 #include "service/version.h"
 

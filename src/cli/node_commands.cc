@@ -2,7 +2,7 @@
 
 #include "agent/agent_process.h"
 #include "agent/state_file.h"
-#include "client/probe.h"
+#include "client/driver/probe.h"
 #include "gateway/gateway_process.h"
 #include "listener/listener_process.h"
 #include "net/socket.h"

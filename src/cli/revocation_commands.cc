@@ -8,11 +8,11 @@
 #include "cli/flow_commands.h"
 #include "cli/revocation_list.h"
 #include "cli/table.h"
-#include "cluster/cell_tasks.h"
-#include "cluster/exclusion.h"
-#include "cluster/record_distribution.h"
+#include "cluster/operations/cell_tasks.h"
+#include "cluster/operations/exclusion.h"
+#include "cluster/operations/record_distribution.h"
 #include "net/clock.h"
-#include "store/rebalance.h"
+#include "store/client/rebalance.h"
 
 namespace sigedge::cli {
 namespace {

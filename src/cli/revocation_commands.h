@@ -1,7 +1,7 @@
 // sigedge flow revoke, sigedge flow restore and sigedge exclude.
 #pragma once
 
-#include "cluster/confirmation.h"
+#include "cluster/operations/confirmation.h"
 
 namespace sigedge::cli {
 

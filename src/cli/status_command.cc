@@ -6,9 +6,9 @@
 
 #include "cli/cluster_commands.h"
 #include "cli/table.h"
-#include "cluster/cell_files.h"
-#include "cluster/cell_tasks.h"
-#include "cluster/cluster_status.h"
+#include "cluster/operations/cell_tasks.h"
+#include "cluster/operations/cluster_status.h"
+#include "cluster/plan/cell_files.h"
 #include "service/cell_map_file.h"
 
 namespace sigedge::cli {

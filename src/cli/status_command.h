@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/plan.h"
+#include "cluster/plan/plan.h"
 
 namespace sigedge::cli {
 

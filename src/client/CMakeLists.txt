@@ -1,2 +1,4 @@
-add_sigedge_library(client PUBLIC sigedge_messaging sigedge_net sigedge_sip)
+add_sigedge_library(client
+  SUBDIRECTORIES driver handshake routes
+  PUBLIC sigedge_messaging sigedge_net sigedge_sip)
 add_subdirectory(library)

@@ -4,8 +4,8 @@
 
 #include "base/prefetch.h"
 #include "client/flow.h"
-#include "client/home_selector.h"
-#include "protocol/core_node_header.h"
+#include "client/handshake/home_selector.h"
+#include "protocol/wire/core_node_header.h"
 
 namespace sigedge::client {
 namespace {

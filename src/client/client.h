@@ -4,13 +4,13 @@
 
 #include "base/result.h"
 #include "client/client_types.h"
-#include "client/packet_budget.h"
-#include "client/route_loads.h"
+#include "client/routes/packet_budget.h"
+#include "client/routes/route_loads.h"
 #include "client/saved_flow.h"
 #include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
-#include "protocol/drop_reason.h"
+#include "protocol/wire/drop_reason.h"
 
 namespace sigedge::client {
 

@@ -7,9 +7,9 @@
 #include "base/socket_address.h"
 #include "client/nat64.h"
 #include "messaging/message_types.h"
-#include "protocol/datagram.h"
-#include "protocol/handshake_messages.h"
 #include "protocol/transport.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/handshake_messages.h"
 
 namespace sigedge::client {
 

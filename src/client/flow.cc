@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "protocol/flow_id.h"
-#include "protocol/renewal_proof.h"
+#include "protocol/wire/renewal_proof.h"
 
 namespace sigedge::client {
 namespace {

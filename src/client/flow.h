@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "base/result.h"
-#include "client/path_model.h"
+#include "client/routes/path_model.h"
 #include "client/saved_flow.h"
-#include "protocol/datagram.h"
-#include "protocol/drop_reason.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/drop_reason.h"
 
 namespace sigedge::client {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/wire_fields.h"
+#include "protocol/wire/wire_fields.h"
 
 namespace sigedge::client {
 namespace {

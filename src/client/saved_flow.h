@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "client/path.h"
+#include "client/routes/path.h"
 
 namespace sigedge::client {
 

@@ -4,12 +4,12 @@
 #include <tuple>
 #include <utility>
 
-#include "client/authority_digest.h"
-#include "client/certificate_expiry.h"
-#include "client/token.h"
-#include "protocol/datagram.h"
+#include "client/handshake/authority_digest.h"
+#include "client/handshake/certificate_expiry.h"
+#include "client/handshake/token.h"
 #include "protocol/timing.h"
-#include "sip/privacy.h"
+#include "protocol/wire/datagram.h"
+#include "sip/message/privacy.h"
 
 namespace sigedge::client {
 namespace {

@@ -7,17 +7,17 @@
 #include <set>
 
 #include "client/client.h"
-#include "client/connection_race.h"
+#include "client/handshake/connection_race.h"
 #include "client/session_events.h"
 #include "client/stream_codec.h"
 #include "net/signing_task.h"
-#include "sip/call_isolator.h"
-#include "sip/private_calls.h"
-#include "sip/registration_renewer.h"
-#include "sip/request_filter.h"
-#include "sip/request_priority.h"
-#include "sip/request_repeater.h"
-#include "sip/ringing_monitor.h"
+#include "sip/message/request_priority.h"
+#include "sip/phone/call_isolator.h"
+#include "sip/phone/private_calls.h"
+#include "sip/phone/registration_renewer.h"
+#include "sip/phone/request_filter.h"
+#include "sip/phone/request_repeater.h"
+#include "sip/phone/ringing_monitor.h"
 
 namespace sigedge::client {
 
@@ -132,7 +132,7 @@ class Session final : private ClientOutput {
     std::unique_ptr<net::SigningTask> signing_task;  // While suspended. It uses the other members.
   };
 
-  // Carries one flow's datagrams to one proxy (protocol/handshake_messages.h).
+  // Carries one flow's datagrams to one proxy (protocol/wire/handshake_messages.h).
   struct DatagramStream {
     SocketAddress destination;
     FlowId flow_id;

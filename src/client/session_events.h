@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "client/client_types.h"
-#include "client/handshake.h"
+#include "client/handshake/handshake.h"
 
 namespace sigedge::client {
 

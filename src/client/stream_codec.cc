@@ -1,7 +1,7 @@
 #include "client/stream_codec.h"
 
-#include "protocol/datagram_stream.h"
-#include "protocol/tls_framing.h"
+#include "protocol/wire/datagram_stream.h"
+#include "protocol/wire/tls_framing.h"
 
 namespace sigedge::client {
 

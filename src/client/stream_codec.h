@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/handshake.h"
+#include "client/handshake/handshake.h"
 
 namespace sigedge::client {
 

@@ -9,5 +9,5 @@ foreach(script_path ${script_paths})
   string(APPEND script_entries "    {\"${script_name}\", R\"script(${script_text})script\"},\n")
 endforeach()
 configure_file(kamailio_scripts.h.in generated/kamailio_scripts.h @ONLY)
-set_source_files_properties(core_files.cc PROPERTIES
+set_source_files_properties(plan/core_files.cc PROPERTIES
   INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR}/generated)

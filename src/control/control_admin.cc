@@ -4,9 +4,9 @@
 #include <filesystem>
 
 #include "base/quote.h"
-#include "control/key_layout.h"
-#include "control/partition_map_storage.h"
-#include "control/record_exchange.h"
+#include "control/etcd/key_layout.h"
+#include "control/membership/partition_map_storage.h"
+#include "control/revocations/record_exchange.h"
 #include "service/directory_lock.h"
 #include "service/key_ring_file.h"
 

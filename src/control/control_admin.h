@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "control/etcd_messages.h"
-#include "control/record_replica.h"
-#include "protocol/partition_map.h"
+#include "control/etcd/etcd_messages.h"
+#include "control/revocations/record_replica.h"
+#include "protocol/records/partition_map.h"
 #include "service/node_config.h"
 
 namespace sigedge::control {

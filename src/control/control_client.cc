@@ -4,14 +4,14 @@
 #include <filesystem>
 #include <list>
 
-#include "control/endpoint_resolver.h"
-#include "control/key_layout.h"
-#include "control/member_watch.h"
-#include "control/partition_map_storage.h"
-#include "control/partition_map_watch.h"
-#include "control/registration.h"
-#include "control/registration_auditor.h"
-#include "control/store_address_watch.h"
+#include "control/etcd/endpoint_resolver.h"
+#include "control/etcd/key_layout.h"
+#include "control/etcd/registration.h"
+#include "control/membership/member_watch.h"
+#include "control/membership/partition_map_storage.h"
+#include "control/membership/partition_map_watch.h"
+#include "control/membership/registration_auditor.h"
+#include "control/membership/store_address_watch.h"
 #include "service/log.h"
 #include "service/node.h"
 #include "service/version.h"

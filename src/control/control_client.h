@@ -4,10 +4,10 @@
 #include <memory>
 #include <vector>
 
-#include "control/records.h"
+#include "control/etcd/records.h"
 #include "net/crl.h"
 #include "net/event_loop.h"
-#include "protocol/partition_map.h"
+#include "protocol/records/partition_map.h"
 #include "service/metrics.h"
 #include "service/node_config.h"
 

@@ -35,10 +35,10 @@
 #include <string>
 #include <vector>
 
-#include "gateway/core_resolver.h"
+#include "gateway/core/core_resolver.h"
 #include "gateway/drain_policy.h"
 #include "service/node_config.h"
-#include "sip/gateway_rules.h"
+#include "sip/gateway/gateway_rules.h"
 
 namespace sigedge::gateway {
 

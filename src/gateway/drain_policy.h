@@ -6,8 +6,8 @@
 #include <string_view>
 #include <utility>
 
-#include "gateway/relay.h"
-#include "gateway/ringing_calls.h"
+#include "gateway/core/ringing_calls.h"
+#include "gateway/relay/relay.h"
 #include "protocol/timing.h"
 
 namespace sigedge::gateway {

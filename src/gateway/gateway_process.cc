@@ -4,9 +4,9 @@
 #include <latch>
 
 #include "control/control_client.h"
-#include "control/member_watch.h"
+#include "control/membership/member_watch.h"
 #include "crypto/system_random.h"
-#include "gateway/worker_runtime.h"
+#include "gateway/worker/worker_runtime.h"
 #include "net/loop_thread.h"
 #include "service/descriptor_guard.h"
 #include "trunk/trunk_acceptor.h"

@@ -1,8 +1,8 @@
 #include "gateway/local_responses.h"
 
-#include "sip/proxied_message.h"
-#include "sip/request_priority.h"
-#include "sip/transaction_messages.h"
+#include "sip/message/request_priority.h"
+#include "sip/transaction/proxied_message.h"
+#include "sip/transaction/transaction_messages.h"
 
 namespace sigedge::gateway {
 namespace {

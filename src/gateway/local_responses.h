@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "messaging/message_types.h"
-#include "sip/gateway_transactions.h"
+#include "sip/gateway/gateway_transactions.h"
 
 namespace sigedge::gateway {
 

@@ -4,13 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "gateway/cell_link_output.h"
-#include "gateway/core_pool.h"
-#include "gateway/core_probes.h"
-#include "gateway/retransmission_budget.h"
-#include "protocol/trunk_messages.h"
-#include "sip/gateway_rules.h"
-#include "sip/transaction_messages.h"
+#include "gateway/cells/cell_link_output.h"
+#include "gateway/core/core_pool.h"
+#include "gateway/core/core_probes.h"
+#include "gateway/relay/retransmission_budget.h"
+#include "protocol/wire/trunk_messages.h"
+#include "sip/gateway/gateway_rules.h"
+#include "sip/transaction/transaction_messages.h"
 #include "sip_transport/stream_connection.h"
 
 namespace sigedge::gateway {

@@ -4,7 +4,7 @@
 
 #include "protocol/identity.h"
 #include "protocol/listener_endpoint.h"
-#include "sip/contact_alias.h"
+#include "sip/tokens/contact_alias.h"
 
 namespace sigedge::listener {
 namespace {

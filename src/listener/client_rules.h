@@ -9,7 +9,7 @@
 #include "listener/credential.h"
 #include "listener/message_stream.h"
 #include "protocol/identifiers.h"
-#include "sip/proxied_message.h"
+#include "sip/transaction/proxied_message.h"
 
 namespace sigedge::listener {
 

@@ -4,7 +4,7 @@
 
 #include "listener/proxy_header.h"
 #include "net/buffer.h"
-#include "proxy/source_key.h"
+#include "proxy/handshake/source_key.h"
 #include "service/descriptor_guard.h"
 
 namespace sigedge::listener {

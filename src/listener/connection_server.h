@@ -5,7 +5,7 @@
 #include <list>
 #include <set>
 
-#include "control/phone_diagnostics.h"
+#include "control/diagnostics/phone_diagnostics.h"
 #include "listener/config.h"
 #include "listener/connection_metrics.h"
 #include "listener/drain.h"

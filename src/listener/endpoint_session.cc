@@ -1,7 +1,7 @@
 #include "listener/endpoint_session.h"
 
-#include "protocol/core_node_header.h"
-#include "sip/privacy.h"
+#include "protocol/wire/core_node_header.h"
+#include "sip/message/privacy.h"
 
 namespace sigedge::listener {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "protocol/frames.h"
-#include "sip/agent_transactions.h"
-#include "sip/call_isolator.h"
-#include "sip/private_calls.h"
-#include "sip/request_filter.h"
-#include "sip/request_priority.h"
+#include "protocol/wire/frames.h"
+#include "sip/message/request_priority.h"
+#include "sip/phone/agent_transactions.h"
+#include "sip/phone/call_isolator.h"
+#include "sip/phone/private_calls.h"
+#include "sip/phone/request_filter.h"
 
 namespace sigedge::listener {
 

@@ -7,8 +7,8 @@
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/cluster_clock.h"
-#include "protocol/revocations.h"
-#include "proxy/gateway_trunks.h"
+#include "protocol/records/revocations.h"
+#include "proxy/gateways/gateway_trunks.h"
 
 namespace sigedge::listener {
 

@@ -3,7 +3,7 @@
 #include "control/control_client.h"
 #include "listener/worker.h"
 #include "net/loop_thread.h"
-#include "proxy/trunk_connector.h"
+#include "proxy/gateways/trunk_connector.h"
 
 namespace sigedge::listener {
 namespace {

@@ -1,6 +1,6 @@
 #include "listener/message_stream.h"
 
-#include "sip/syntax.h"
+#include "sip/message/syntax.h"
 
 namespace sigedge::listener {
 namespace {

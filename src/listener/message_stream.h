@@ -4,7 +4,7 @@
 
 #include "listener/websocket_framer.h"
 #include "listener/websocket_upgrade.h"
-#include "sip/stream_framer.h"
+#include "sip/message/stream_framer.h"
 
 namespace sigedge::listener {
 

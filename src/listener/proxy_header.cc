@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/byte_io.h"
-#include "sip/syntax.h"
+#include "sip/message/syntax.h"
 
 namespace sigedge::listener {
 namespace {

@@ -1,7 +1,7 @@
 #include "listener/router.h"
 
-#include "proxy/source_key.h"
-#include "sip/privacy.h"
+#include "proxy/handshake/source_key.h"
+#include "sip/message/privacy.h"
 
 namespace sigedge::listener {
 namespace {

@@ -8,7 +8,7 @@
 #include "listener/client_rules.h"
 #include "listener/endpoint_session.h"
 #include "listener/gateway_link.h"
-#include "proxy/keyed_rate_limiter.h"
+#include "proxy/handshake/keyed_rate_limiter.h"
 #include "sip_transport/message_metrics.h"
 
 namespace sigedge::listener {

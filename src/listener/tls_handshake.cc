@@ -10,7 +10,7 @@
 #include "net/memory_bio.h"
 #include "net/tls_credentials.h"
 #include "protocol/limits.h"
-#include "protocol/revocations.h"
+#include "protocol/records/revocations.h"
 #include "service/secret_file.h"
 
 namespace sigedge::listener {

@@ -5,7 +5,7 @@
 
 #include "base/quote.h"
 #include "service/http_parser.h"
-#include "sip/syntax.h"
+#include "sip/message/syntax.h"
 
 namespace sigedge::listener {
 namespace {

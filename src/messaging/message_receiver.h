@@ -10,7 +10,7 @@
 #include "base/flat_map.h"
 #include "messaging/forgotten_messages.h"
 #include "messaging/message_types.h"
-#include "protocol/frames.h"
+#include "protocol/wire/frames.h"
 
 namespace sigedge {
 

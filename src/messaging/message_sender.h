@@ -11,7 +11,7 @@
 #include "messaging/message_types.h"
 #include "messaging/rtt_estimator.h"
 #include "messaging/timer_heap.h"
-#include "protocol/frames.h"
+#include "protocol/wire/frames.h"
 
 namespace sigedge {
 

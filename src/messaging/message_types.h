@@ -5,10 +5,10 @@
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/frames.h"
 #include "protocol/message_id.h"
 #include "protocol/message_priority.h"
 #include "protocol/timing.h"
+#include "protocol/wire/frames.h"
 
 namespace sigedge {
 

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "protocol/store_list.h"
-#include "proxy/trunk_addresses.h"
+#include "protocol/records/store_list.h"
+#include "proxy/gateways/trunk_addresses.h"
 #include "proxy/worker_types.h"
 
 namespace sigedge::proxy {

@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "net/crl.h"
-#include "proxy/handshake_options.h"
+#include "proxy/handshake/handshake_options.h"
 #include "proxy/worker_types.h"
 #include "service/node_config.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <utility>
-#include "proxy/home_policy.h"
+#include "proxy/handshake/home_policy.h"
 
 namespace sigedge::proxy {
 namespace {

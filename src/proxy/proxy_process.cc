@@ -1,7 +1,7 @@
 #include "proxy/proxy_process.h"
 
 #include "control/control_client.h"
-#include "proxy/hint_file.h"
+#include "proxy/flows/hint_file.h"
 #include "proxy/proxy_lifecycle.h"
 #include "proxy/proxy_threads.h"
 #include "service/log.h"

@@ -1,7 +1,7 @@
 #include "proxy/proxy_threads.h"
 
 #include "net/clock.h"
-#include "proxy/flow_search.h"
+#include "proxy/worker/flow_search.h"
 
 namespace sigedge::proxy {
 

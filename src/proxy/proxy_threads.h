@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "net/loop_thread.h"
-#include "proxy/handshake_service.h"
-#include "proxy/worker_runtime.h"
+#include "proxy/handshake/handshake_service.h"
+#include "proxy/worker/worker_runtime.h"
 
 namespace sigedge::proxy {
 

@@ -5,15 +5,15 @@
 
 #include "base/rate_limiter.h"
 #include "crypto/key_ring.h"
-#include "protocol/drop_reason.h"
-#include "protocol/handshake_messages.h"
-#include "protocol/route_planner.h"
+#include "protocol/routing/route_planner.h"
 #include "protocol/timing.h"
-#include "protocol/trunk_messages.h"
-#include "proxy/address_hint.h"
-#include "proxy/other_cells.h"
-#include "proxy/overload_monitor.h"
-#include "proxy/phone_path.h"
+#include "protocol/wire/drop_reason.h"
+#include "protocol/wire/handshake_messages.h"
+#include "protocol/wire/trunk_messages.h"
+#include "proxy/flows/address_hint.h"
+#include "proxy/flows/other_cells.h"
+#include "proxy/overload/overload_monitor.h"
+#include "proxy/sockets/phone_path.h"
 
 namespace sigedge::proxy {
 

@@ -11,7 +11,7 @@
 //   stores = [{name = "store:0", zone = "zone-0", addresses = ["192.0.2.10:7402"]}]
 #pragma once
 
-#include "protocol/cell_map.h"
+#include "protocol/routing/cell_map.h"
 
 namespace sigedge::service {
 

@@ -23,7 +23,7 @@
 #include "crypto/key_ring.h"
 #include "net/certificate.h"
 #include "net/file.h"
-#include "protocol/cell_map.h"
+#include "protocol/routing/cell_map.h"
 
 namespace sigedge::service {
 

@@ -5,7 +5,7 @@
 
 #include "crypto/key_ring.h"
 #include "net/event_loop.h"
-#include "protocol/cell_map.h"
+#include "protocol/routing/cell_map.h"
 #include "service/admin_channels.h"
 #include "service/admin_server.h"
 #include "service/metrics.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/key_ring.h"
-#include "protocol/cell_map.h"
+#include "protocol/routing/cell_map.h"
 #include "service/node_key_rings.h"
 
 namespace sigedge::service {

@@ -4,7 +4,7 @@
 
 #include "messaging/message_types.h"
 #include "service/metrics.h"
-#include "sip/proxied_message.h"
+#include "sip/transaction/proxied_message.h"
 
 namespace sigedge::sip_transport {
 

@@ -5,7 +5,7 @@
 
 #include "protocol/timing.h"
 #include "service/log.h"
-#include "sip/syntax.h"
+#include "sip/message/syntax.h"
 
 namespace sigedge::sip_transport {
 namespace {

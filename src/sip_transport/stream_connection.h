@@ -7,7 +7,7 @@
 #include "base/fair_queue.h"
 #include "net/tcp.h"
 #include "net/tls_session.h"
-#include "sip/stream_framer.h"
+#include "sip/message/stream_framer.h"
 
 namespace sigedge::sip_transport {
 

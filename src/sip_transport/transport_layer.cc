@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "service/log.h"
-#include "sip/stun.h"
+#include "sip/message/stun.h"
 
 namespace sigedge::sip_transport {
 namespace {

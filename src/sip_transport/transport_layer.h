@@ -6,7 +6,7 @@
 
 #include "net/udp.h"
 #include "service/metrics.h"
-#include "sip/peer.h"
+#include "sip/transaction/peer.h"
 #include "sip_transport/stream_connection.h"
 
 namespace sigedge::sip_transport {

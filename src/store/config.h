@@ -1,8 +1,8 @@
 #pragma once
 
 #include "service/node_config.h"
-#include "store/disk_options.h"
-#include "store/replica_options.h"
+#include "store/disk/disk_options.h"
+#include "store/replica/replica_options.h"
 
 namespace sigedge::store {
 

@@ -1,6 +1,6 @@
 #include "store/connection_worker.h"
 
-#include "control/record_exchange.h"
+#include "control/revocations/record_exchange.h"
 #include "service/log.h"
 
 namespace sigedge::store {

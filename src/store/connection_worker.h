@@ -6,12 +6,12 @@
 #include "control/control_client.h"
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
-#include "store/disk_storage.h"
-#include "store/guest_pacer.h"
-#include "store/reader_pool.h"
-#include "store/shared_value.h"
+#include "store/client/write_batcher.h"
+#include "store/copies/guest_pacer.h"
+#include "store/disk/disk_storage.h"
+#include "store/disk/reader_pool.h"
+#include "store/replica/shared_value.h"
 #include "store/store_metrics.h"
-#include "store/write_batcher.h"
 
 namespace sigedge::store {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/disk_identity.h"
-#include "store/messages.h"
+#include "store/disk/disk_identity.h"
+#include "store/protocol/messages.h"
 
 namespace sigedge::store {
 

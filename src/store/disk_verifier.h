@@ -4,8 +4,8 @@
 #include <list>
 
 #include "net/message_channel.h"
+#include "store/client/map_query.h"
 #include "store/config.h"
-#include "store/map_query.h"
 
 namespace sigedge::store {
 

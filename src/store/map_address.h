@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/partition_map.h"
+#include "protocol/records/partition_map.h"
 #include "store/config.h"
 
 namespace sigedge::store {

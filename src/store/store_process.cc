@@ -4,10 +4,10 @@
 #include "net/descriptor_reserve.h"
 #include "net/tcp.h"
 #include "service/descriptor_guard.h"
-#include "store/disk_identity.h"
+#include "store/disk/disk_identity.h"
+#include "store/disk/rebuild_check.h"
 #include "store/disk_verifier.h"
 #include "store/map_address.h"
-#include "store/rebuild_check.h"
 #include "store/store_server.h"
 
 namespace sigedge::store {

@@ -8,9 +8,9 @@
 #include "service/node.h"
 #include "store/config.h"
 #include "store/connection_worker.h"
-#include "store/disk_storage.h"
-#include "store/store_channels.h"
-#include "store/time_files.h"
+#include "store/disk/disk_storage.h"
+#include "store/disk/time_files.h"
+#include "store/protocol/store_channels.h"
 
 namespace sigedge::store {
 

@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "protocol/trunk_messages.h"
+#include "protocol/wire/trunk_messages.h"
 
 namespace sigedge::trunk {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "net/certificate.h"
-#include "protocol/trunk_messages.h"
+#include "protocol/wire/trunk_messages.h"
 
 namespace sigedge::trunk {
 

@@ -3,7 +3,7 @@
 #include "base/byte_io.h"
 #include "base/overloaded.h"
 #include "net/buffer.h"
-#include "protocol/frames.h"
+#include "protocol/wire/frames.h"
 #include "trunk/trunk_hubs.h"
 
 namespace sigedge::trunk {

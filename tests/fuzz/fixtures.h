@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "crypto/key_ring.h"
-#include "protocol/flow_record.h"
-#include "protocol/handshake_messages.h"
+#include "protocol/records/flow_record.h"
+#include "protocol/wire/handshake_messages.h"
 #include "simulator/seeded_random.h"
 
 namespace sigedge::fuzz {

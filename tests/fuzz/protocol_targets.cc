@@ -1,12 +1,12 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/value_generator.h"
-#include "gateway/cell_messages.h"
-#include "protocol/datagram.h"
-#include "protocol/datagram_stream.h"
+#include "gateway/cells/cell_messages.h"
 #include "protocol/flow_id.h"
-#include "protocol/renewal_proof.h"
-#include "protocol/tls_framing.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/datagram_stream.h"
+#include "protocol/wire/renewal_proof.h"
+#include "protocol/wire/tls_framing.h"
 #include "trunk/multiplexing.h"
 
 namespace sigedge::fuzz {

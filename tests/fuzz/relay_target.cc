@@ -2,7 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/hostile_trunks.h"
-#include "gateway/relay.h"
+#include "gateway/relay/relay.h"
 
 namespace sigedge::fuzz {
 namespace {

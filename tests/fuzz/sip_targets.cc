@@ -1,6 +1,6 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
-#include "sip/stun.h"
+#include "sip/message/stun.h"
 #include "support/header_variants.h"
 #include "support/sip_hops.h"
 

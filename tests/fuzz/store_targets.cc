@@ -1,7 +1,7 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
-#include "store/quorum_client.h"
-#include "store/replica.h"
+#include "store/client/quorum_client.h"
+#include "store/replica/replica.h"
 #include "unit/store/memory_storage.h"
 
 namespace sigedge::fuzz {

@@ -1,6 +1,6 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
-#include "proxy/token_verifier.h"
+#include "proxy/handshake/token_verifier.h"
 
 namespace sigedge::fuzz {
 namespace {

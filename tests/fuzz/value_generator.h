@@ -1,10 +1,10 @@
 #pragma once
 
 #include "fuzz/fixtures.h"
-#include "protocol/datagram.h"
-#include "protocol/frames.h"
 #include "protocol/transport.h"
-#include "protocol/trunk_messages.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/frames.h"
+#include "protocol/wire/trunk_messages.h"
 
 namespace sigedge::fuzz {
 

@@ -2,7 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/hostile_trunks.h"
-#include "proxy/worker.h"
+#include "proxy/worker/worker.h"
 
 namespace sigedge::fuzz {
 namespace {

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(sigedge-simulator ${sources})
 # The sources share most of their headers, so a unity build compiles several times faster.
 set_target_properties(sigedge-simulator PROPERTIES UNITY_BUILD ON)

@@ -2,10 +2,10 @@
 
 #include <string>
 
-#include "proxy/flow_issuer.h"
+#include "proxy/handshake/flow_issuer.h"
 #include "proxy/worker_types.h"
 #include "simulator/seeded_random.h"
-#include "store/replica_options.h"
+#include "store/replica/replica_options.h"
 
 namespace sigedge::simulator {
 

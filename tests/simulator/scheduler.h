@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/time.h"
-#include "simulator/violation.h"
+#include "simulator/checks/violation.h"
 
 namespace sigedge::simulator {
 

@@ -1,10 +1,10 @@
 #include "simulator/simulation.h"
 
-#include "client/cell_selector.h"
-#include "simulator/core_process.h"
-#include "simulator/phone_process.h"
-#include "simulator/scenarios.h"
-#include "simulator/store_process.h"
+#include "client/routes/cell_selector.h"
+#include "simulator/nodes/core_process.h"
+#include "simulator/nodes/phone_process.h"
+#include "simulator/nodes/store_process.h"
+#include "simulator/scenarios/scenarios.h"
 
 namespace sigedge::simulator {
 namespace {

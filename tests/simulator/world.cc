@@ -1,10 +1,10 @@
 #include "simulator/world.h"
 
-#include "simulator/core_process.h"
-#include "simulator/gateway_process.h"
-#include "simulator/phone_process.h"
-#include "simulator/proxy_process.h"
-#include "simulator/store_process.h"
+#include "simulator/nodes/core_process.h"
+#include "simulator/nodes/gateway_process.h"
+#include "simulator/nodes/phone_process.h"
+#include "simulator/nodes/proxy_process.h"
+#include "simulator/nodes/store_process.h"
 
 namespace sigedge::simulator {
 

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "protocol/revocation_batch.h"
-#include "protocol/revocations.h"
+#include "protocol/records/revocation_batch.h"
+#include "protocol/records/revocations.h"
 
 namespace sigedge::test {
 

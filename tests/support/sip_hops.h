@@ -4,9 +4,9 @@
 #include <stdexcept>
 
 #include "gateway/local_responses.h"
-#include "sip/agent_rules.h"
-#include "sip/gateway_rules.h"
-#include "sip/transaction_messages.h"
+#include "sip/gateway/gateway_rules.h"
+#include "sip/phone/agent_rules.h"
+#include "sip/transaction/transaction_messages.h"
 #include "unit/sip/rules_helpers.h"
 
 namespace sigedge::sip {

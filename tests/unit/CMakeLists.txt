@@ -5,7 +5,7 @@ find_package(rapidcheck REQUIRED)
 file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 list(REMOVE_ITEM entries CMakeLists.txt)
 foreach(name ${entries})
-  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
   add_executable(${name}_test ${sources})
   # Test bodies compile twice as fast unoptimized; the code under test keeps its flags.
   target_compile_options(${name}_test PRIVATE -O0)

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "checker/run_record.h"
-#include "cluster/plan.h"
+#include "checker/record/run_record.h"
+#include "cluster/plan/plan.h"
 
 namespace sigedge::checker {
 

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include "checker/report.h"
-#include "load/calibration.h"
-#include "load/host_run.h"
-#include "load/scenario_events.h"
+#include "checker/report/report.h"
+#include "load/run/calibration.h"
+#include "load/run/host_run.h"
+#include "load/scenario/scenario_events.h"
 #include "net/file.h"
 #include "net/socket.h"
 

@@ -1,8 +1,8 @@
 // The subcommands of sigedge-load. Each returns the exit status; an error means kInvalid.
 #pragma once
 
-#include "load/distributed_run.h"
-#include "load/local_run.h"
+#include "load/run/distributed_run.h"
+#include "load/run/local_run.h"
 
 namespace sigedge::load {
 

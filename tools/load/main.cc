@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "load/commands.h"
-#include "load/interruption.h"
+#include "load/run/interruption.h"
 
 namespace sigedge::load {
 namespace {

@@ -1,6 +1,6 @@
 // The C API in which the library owns sockets and timers.
 
-#include "client/connection.h"
+#include "client/driver/connection.h"
 #include "client/library/conversions.h"
 #include "client/library/failure_guard.h"
 #include "net/file.h"

@@ -29,19 +29,22 @@ endif()
 
 set(sources
   base/bytes base/fair_pool base/phone_uri base/quote base/socket_address
-  crypto/aead_backends/openssl crypto/hash_backends/openssl crypto/key_ring crypto/system_random
-  protocol/datagram protocol/frames protocol/handshake_messages protocol/identifiers
-  protocol/renewal_proof protocol/route_list protocol/tls_framing
+  crypto/key_ring crypto/system_random crypto/aead_backends/openssl crypto/hash_backends/openssl
+  protocol/identifiers protocol/routing/route_list protocol/wire/datagram protocol/wire/frames
+  protocol/wire/handshake_messages protocol/wire/renewal_proof protocol/wire/tls_framing
   messaging/message_receiver messaging/message_sender
-  sip/call_isolator sip/dialog_reference sip/message sip/message_editor sip/privacy
-  sip/private_calls sip/registration_renewer sip/request_filter sip/request_priority
-  sip/request_repeater sip/response sip/ringing_monitor sip/syntax sip/transaction_messages
+  sip/message/dialog_reference sip/message/message sip/message/message_editor sip/message/privacy
+  sip/message/request_priority sip/message/response sip/message/syntax sip/phone/call_isolator
+  sip/phone/private_calls sip/phone/registration_renewer sip/phone/request_filter
+  sip/phone/request_repeater sip/phone/ringing_monitor sip/transaction/transaction_messages
   net/certificate net/external_key net/signing_task net/tls_context net/tls_session
-  client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
-  client/path_carrier client/path_model client/path_ranking client/path_search
-  client/handshake client/nat64 client/route_table client/authority_digest client/flow_resumption client/saved_flow
-  client/cell_selector client/home_selector client/session client/stream_codec
-  client/library/conversions client/library/failure_guard client/library/session_api)
+  client/client client/flow client/flow_clock client/flow_resumption client/nat64 client/saved_flow
+  client/session client/stream_codec client/handshake/authority_digest
+  client/handshake/certificate_expiry client/handshake/handshake client/handshake/home_selector
+  client/library/conversions client/library/failure_guard client/library/session_api
+  client/routes/adaptive_interval client/routes/cell_selector client/routes/path_carrier
+  client/routes/path_model client/routes/path_ranking client/routes/path_search
+  client/routes/route_table)
 if(WIN32)
   list(APPEND sources client/portable/windows_process_ownership)
 else()

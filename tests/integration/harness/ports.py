@@ -6,7 +6,7 @@ import socket
 from pathlib import Path
 from typing import NamedTuple
 
-# src/cluster/port_reservation.cc describes the scheme, and has the same block size.
+# src/cluster/plan/port_reservation.cc describes the scheme, and has the same block size.
 BLOCK_SIZE = 16
 CLUSTER_PORT_COUNT = 8 * BLOCK_SIZE
 

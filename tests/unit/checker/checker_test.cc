@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "checker/flow_ledger.h"
-#include "checker/message_ledger.h"
-#include "checker/nonce_checker.h"
-#include "checker/report.h"
+#include "checker/checks/flow_ledger.h"
+#include "checker/checks/message_ledger.h"
+#include "checker/checks/nonce_checker.h"
+#include "checker/report/report.h"
 #include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {

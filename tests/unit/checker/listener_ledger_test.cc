@@ -1,4 +1,4 @@
-#include "checker/listener_ledger.h"
+#include "checker/checks/listener_ledger.h"
 
 #include <gmock/gmock.h>
 

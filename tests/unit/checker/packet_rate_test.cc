@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "checker/report.h"
+#include "checker/report/report.h"
 #include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {

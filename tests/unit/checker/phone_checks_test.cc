@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "checker/connection_ledger.h"
-#include "checker/control_rate_checker.h"
+#include "checker/checks/connection_ledger.h"
+#include "checker/checks/control_rate_checker.h"
 #include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {

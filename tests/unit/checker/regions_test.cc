@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "checker/connection_ledger.h"
-#include "checker/flow_ledger.h"
-#include "checker/home_ledger.h"
-#include "checker/message_ledger.h"
-#include "checker/report.h"
+#include "checker/checks/connection_ledger.h"
+#include "checker/checks/flow_ledger.h"
+#include "checker/checks/home_ledger.h"
+#include "checker/checks/message_ledger.h"
+#include "checker/report/report.h"
 #include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {

@@ -1,11 +1,11 @@
-#include "checker/route_ledger.h"
+#include "checker/checks/route_ledger.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "checker/message_ledger.h"
-#include "checker/report.h"
+#include "checker/checks/message_ledger.h"
+#include "checker/report/report.h"
 #include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {

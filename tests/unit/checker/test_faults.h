@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checker/fault_timeline.h"
+#include "checker/faults/fault_timeline.h"
 
 namespace sigedge::checker {
 

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "checker/report.h"
-#include "checker/run_result.h"
+#include "checker/checks/run_result.h"
+#include "checker/report/report.h"
 
 namespace sigedge::checker {
 namespace {

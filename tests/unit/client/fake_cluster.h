@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "client/client.h"
-#include "protocol/datagram.h"
+#include "protocol/wire/datagram.h"
 #include "simulator/scheduler.h"
 #include "simulator/seeded_random.h"
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/datagram.h"
-#include "protocol/frames.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/frames.h"
 #include "simulator/seeded_random.h"
 #include "support/certificate_directory.h"
 #include "unit/client/plaintext_tls_engine.h"

@@ -1,4 +1,4 @@
-#include "cluster/redundancy.h"
+#include "cluster/plan/redundancy.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "control/admin_records.h"
+#include "control/revocations/admin_records.h"
 
 #include <future>
 

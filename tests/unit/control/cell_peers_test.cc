@@ -1,4 +1,4 @@
-#include "control/cell_peers.h"
+#include "control/revocations/cell_peers.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include "control/control_admin.h"
 #include "control/control_client.h"
-#include "control/etcd_client.h"
-#include "control/member_tracker.h"
+#include "control/etcd/etcd_client.h"
+#include "control/membership/member_tracker.h"
 #include "support/result_matchers.h"
 #include "unit/control/etcd_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "control/phone_event_log.h"
+#include "control/diagnostics/phone_event_log.h"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "control/record_replica.h"
+#include "control/revocations/record_replica.h"
 
 #include <list>
 #include <random>
 
-#include "control/legacy_records.h"
-#include "control/record_exchange.h"
+#include "control/revocations/legacy_records.h"
+#include "control/revocations/record_exchange.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "control/records.h"
+#include "control/etcd/records.h"
 
 #include <gmock/gmock.h>
 

@@ -8,9 +8,9 @@
 #include <set>
 
 #include "crypto/system_random.h"
-#include "gateway/gateway_worker.h"
+#include "gateway/worker/gateway_worker.h"
 #include "protocol/limits.h"
-#include "proxy/gateway_trunks.h"
+#include "proxy/gateways/gateway_trunks.h"
 #include "unit/sip/rules_helpers.h"
 
 namespace sigedge::gateway {

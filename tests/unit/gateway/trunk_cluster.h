@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "crypto/system_random.h"
-#include "gateway/relay.h"
-#include "proxy/gateway_trunks.h"
+#include "gateway/relay/relay.h"
+#include "proxy/gateways/gateway_trunks.h"
 
 namespace sigedge::gateway {
 

@@ -1,4 +1,4 @@
-#include "load/call.h"
+#include "load/calls/call.h"
 
 #include <gmock/gmock.h>
 

@@ -1,16 +1,16 @@
 #include <gmock/gmock.h>
 
-#include "cluster/cell_files.h"
-#include "load/delay_line.h"
-#include "load/nat.h"
-#include "load/scenario_events.h"
-#include "load/segmenting_sender.h"
-#include "load/test_message.h"
-#include "load/timer_wheel.h"
-#include "load/zipf_sampler.h"
-#include "protocol/datagram.h"
+#include "cluster/plan/cell_files.h"
+#include "load/generator/timer_wheel.h"
+#include "load/network/delay_line.h"
+#include "load/network/nat.h"
+#include "load/network/segmenting_sender.h"
+#include "load/scenario/scenario_events.h"
+#include "load/traffic/test_message.h"
+#include "load/traffic/zipf_sampler.h"
 #include "protocol/flow_id.h"
-#include "proxy/phone_socket.h"
+#include "protocol/wire/datagram.h"
+#include "proxy/sockets/phone_socket.h"
 
 namespace sigedge::load {
 namespace {

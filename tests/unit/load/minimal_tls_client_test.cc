@@ -1,4 +1,4 @@
-#include "load/minimal_tls_client.h"
+#include "load/handshakes/minimal_tls_client.h"
 
 #include "support/certificate_directory.h"
 #include "support/result_matchers.h"

@@ -1,4 +1,4 @@
-#include "load/shard_link.h"
+#include "load/traffic/shard_link.h"
 
 #include <gtest/gtest.h>
 

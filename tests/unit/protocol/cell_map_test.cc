@@ -1,4 +1,4 @@
-#include "protocol/cell_map.h"
+#include "protocol/routing/cell_map.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

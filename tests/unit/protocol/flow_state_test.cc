@@ -6,11 +6,11 @@
 #include "crypto/system_random.h"
 #include "protocol/cluster_clock.h"
 #include "protocol/flow_id.h"
-#include "protocol/flow_record.h"
 #include "protocol/limits.h"
-#include "protocol/renewal_proof.h"
-#include "protocol/replay_window.h"
-#include "protocol/route_planner.h"
+#include "protocol/records/flow_record.h"
+#include "protocol/routing/route_planner.h"
+#include "protocol/wire/renewal_proof.h"
+#include "protocol/wire/replay_window.h"
 
 namespace sigedge {
 namespace {

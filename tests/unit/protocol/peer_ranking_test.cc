@@ -1,4 +1,4 @@
-#include "protocol/peer_ranking.h"
+#include "protocol/routing/peer_ranking.h"
 
 #include <gmock/gmock.h>
 

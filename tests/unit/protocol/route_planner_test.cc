@@ -1,4 +1,4 @@
-#include "protocol/route_planner.h"
+#include "protocol/routing/route_planner.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,10 +1,10 @@
-#include "protocol/trunk_messages.h"
+#include "protocol/wire/trunk_messages.h"
 
 #include <gtest/gtest.h>
 
 #include <string>
 
-#include "protocol/trunk_writer.h"
+#include "protocol/wire/trunk_writer.h"
 
 namespace sigedge {
 namespace {

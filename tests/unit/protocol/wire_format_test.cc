@@ -3,10 +3,10 @@
 
 #include <fstream>
 
-#include "protocol/datagram.h"
-#include "protocol/datagram_stream.h"
-#include "protocol/frames.h"
-#include "protocol/renewal_proof.h"
+#include "protocol/wire/datagram.h"
+#include "protocol/wire/datagram_stream.h"
+#include "protocol/wire/frames.h"
+#include "protocol/wire/renewal_proof.h"
 
 namespace sigedge {
 namespace {

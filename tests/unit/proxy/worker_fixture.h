@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "crypto/system_random.h"
-#include "proxy/worker.h"
+#include "proxy/worker/worker.h"
 
 namespace sigedge::proxy {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "crypto/key_ring.h"
-#include "sip/proxied_message.h"
+#include "sip/transaction/proxied_message.h"
 #include "unit/sip/test_messages.h"
 
 namespace sigedge::sip {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "sip/response.h"
+#include "sip/message/response.h"
 #include "unit/sip/test_messages.h"
 
 namespace sigedge::sip {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 namespace sigedge::store {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/quorum_client.h"
-#include "store/replica.h"
+#include "store/client/quorum_client.h"
+#include "store/replica/replica.h"
 #include "unit/store/memory_storage.h"
 #include "unit/store/test_records.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "crypto/hash.h"
-#include "protocol/cell_map.h"
-#include "protocol/flow_record.h"
-#include "protocol/partition_map.h"
+#include "protocol/records/flow_record.h"
+#include "protocol/records/partition_map.h"
+#include "protocol/routing/cell_map.h"
 
 namespace sigedge::store {
 

@@ -5,7 +5,7 @@
 #include <future>
 #include <set>
 
-#include "proxy/trunk_connector.h"
+#include "proxy/gateways/trunk_connector.h"
 #include "support/certificate_directory.h"
 #include "trunk/trunk_acceptor.h"
 

@@ -1,0 +1,1 @@
+"""Checks of docs/guarantees.md against what real clients record under faults."""

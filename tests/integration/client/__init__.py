@@ -1,0 +1,1 @@
+"""The agent and the client libraries, on every kind of network."""

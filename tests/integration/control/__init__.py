@@ -1,0 +1,1 @@
+"""Membership and restarts, with and without etcd."""

@@ -1,0 +1,1 @@
+"""Packages, systemd, containers and the limits of a host."""

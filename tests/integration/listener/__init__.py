@@ -1,0 +1,1 @@
+"""Standard SIP over TLS and WSS."""

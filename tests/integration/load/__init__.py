@@ -1,0 +1,1 @@
+"""Scenarios of sigedge-load, and seeds of the simulator."""

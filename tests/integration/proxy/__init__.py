@@ -1,0 +1,1 @@
+"""Handshakes, datagrams and routes between phones and proxies."""

@@ -1,0 +1,1 @@
+"""Deployments of several cells."""

@@ -1,0 +1,1 @@
+"""Flow records, the partition map and cluster time."""

@@ -1,0 +1,1 @@
+"""Nodes, phones and stored data of earlier releases."""

@@ -1,0 +1,207 @@
+#include "simulator/checks/datagram_checker.h"
+
+#include "protocol/wire/trunk_messages.h"
+#include "proxy/worker/worker.h"
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+namespace {
+
+constexpr std::size_t kMaxAmplification = 3;
+
+}  // namespace
+
+void DatagramChecker::record_flow(const FlowGrant& grant, const SecretKey& secret,
+                                  const Host& phone, const IpAddress& handshake_ip) {
+  flows_[grant.flow_id] = {.secret = secret,
+                           .phone = &phone,
+                           .handshake_ip = handshake_ip,
+                           .address_token = grant.extension->address_token};
+}
+
+std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
+  std::optional<DatagramHeader> header = decode_datagram_header(bytes);
+  if (!header || !flows_.contains(header->flow_id)) {
+    throw Violation("protocol", "datagram {} belongs to no granted flow", encode_hex(bytes));
+  }
+  FlowHistory& flow = flows_.at(header->flow_id);
+  const Direction direction = header->direction;
+  if (!flow.used_nonces
+           .emplace(direction, header->epoch, header->client_epoch, header->sequence_number)
+           .second) {
+    throw Violation("P3", "sequence number {:#x} was sealed twice for flow {} under epoch {}",
+                    header->sequence_number, to_string(header->flow_id), to_string(header->epoch));
+  }
+  if (std::ranges::count(flow.client_epochs, header->client_epoch) == 0) {
+    flow.client_epochs.push_back(header->client_epoch);
+  }
+
+  PlaintextBuffer buffer;
+  std::optional<ByteView> plaintext;
+  for (const ClientEpoch client_epoch : flow.client_epochs) {
+    if (direction == Direction::kDownlink) header->client_epoch = client_epoch;
+    plaintext = open_datagram(get_key(*header), bytes, buffer);
+    if (plaintext) break;
+  }
+  auto datagram =
+      std::make_shared<Datagram>(Datagram{.bytes = copy_bytes(bytes),
+                                          .is_authentic = true,
+                                          .header = *header,
+                                          .phone = flow.phone,
+                                          .plaintext = copy_bytes(plaintext.value_or(ByteView()))});
+  ByteReader reader(datagram->plaintext);
+  if (direction == Direction::kDownlink) datagram->echo = reader.read_u64();
+  datagram->frames = read_frames(reader);
+  if (!plaintext || !reader.is_valid()) {
+    throw Violation("protocol", "datagram {} cannot be decoded", encode_hex(bytes));
+  }
+  return datagram;
+}
+
+void DatagramChecker::record_proxy_input(const Packet& packet) {
+  Datagram& datagram = *packet.datagram;
+  if (!datagram.is_authentic) return world_.count_event("altered datagram at a proxy");
+
+  if (PathHistory& path = get_path_history(packet); !path.is_validated) {
+    path.received_bytes += datagram.bytes.size();
+    path.received_sequence_numbers.insert(datagram.header.sequence_number);
+    const auto* response = find_frame<PathResponseFrame>(datagram.frames);
+    path.is_validated = response != nullptr && path.challenge_tokens.contains(response->token);
+    const FlowHistory& flow = flows_.at(datagram.header.flow_id);
+    const auto* proof = find_frame<AddressTokenFrame>(datagram.frames);
+    path.is_validated |= proof != nullptr && proof->token == flow.address_token &&
+                         packet.path.address.ip == flow.handshake_ip;
+  }
+
+  if (std::exchange(datagram.has_reached_proxy, true)) {
+    return world_.count_event("replayed datagram at a proxy");
+  }
+  for (const Frame& frame : datagram.frames) {
+    if (const auto* keepalive = std::get_if<KeepaliveFrame>(&frame)) {
+      ++flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[keepalive->timestamp];
+    } else if (is_relayed_frame(frame)) {
+      Bytes encoded;
+      ByteWriter writer(encoded);
+      write_frame(writer, frame);
+      ++unrelayed_frame_counts_[{datagram.phone->name, std::move(encoded)}];
+    }
+  }
+}
+
+void DatagramChecker::check_proxy_output(const Packet& packet) {
+  const Datagram& datagram = *packet.datagram;
+  const ProcessId process = packet.proxy->get_process_id();
+  if (epoch_owners_.try_emplace(datagram.header.epoch, process).first->second != process) {
+    throw Violation("I1", "another process has used the epoch of {}", describe_packet(packet));
+  }
+  const auto* reply = find_frame<KeepaliveReplyFrame>(datagram.frames);
+  if (reply != nullptr &&
+      --flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[reply->timestamp] < 0) {
+    throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
+  }
+  PathHistory& path = get_path_history(packet);
+  if (path.is_validated) return;
+  const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&
+                         find_frame<RouteAlertFrame>(datagram.frames) != nullptr;
+  is_prompt ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
+}
+
+// A returned frame may be relayed once more.
+void DatagramChecker::check_gateway_output(const Host& gateway, ByteView message) {
+  const TrunkMessage decoded = decode_trunk_message(message).value();
+  const auto* returned = std::get_if<ReturnedFrame>(&decoded);
+  if (returned == nullptr) return;
+  const FrameKey key{returned->relayed.identity, copy_bytes(returned->relayed.frame)};
+  if (--returnable_frame_counts_[key] < 0) {
+    throw Violation("P4", "{} returned a frame of {} more often than proxies allowed it",
+                    gateway.name, key.first);
+  }
+  ++unrelayed_frame_counts_[key];
+  world_.count_event("returned frame");
+}
+
+void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
+  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
+  if (!decoded) throw Violation("protocol", "{} sent a malformed trunk message", proxy.name);
+  const auto* relayed = find_relayed_frame(*decoded);
+  if (relayed == nullptr || std::holds_alternative<DetouredFrame>(*decoded)) return;
+  const FrameKey key{relayed->identity, copy_bytes(relayed->frame)};
+  if (relayed->return_request) ++returnable_frame_counts_[key];
+  if (--unrelayed_frame_counts_[key] < 0) {
+    throw Violation("P4", "{} relayed a replayed or forged frame of {}", proxy.name,
+                    relayed->identity);
+  }
+}
+
+void DatagramChecker::check_phone_acceptance(const Packet& packet) {
+  Datagram& datagram = *packet.datagram;
+  if (!datagram.is_authentic || std::exchange(datagram.is_accepted_by_phone, true)) {
+    throw Violation("P4", "a phone accepted a replayed or altered datagram: {}",
+                    describe_packet(packet));
+  }
+  if (find_frame<ResyncFrame>(datagram.frames) != nullptr) world_.count_event("resync");
+  if (datagram.header.client_epoch != ClientEpoch{} &&
+      std::ranges::any_of(datagram.frames, is_relayed_frame)) {
+    world_.count_event("message frame for a resumed flow");
+  }
+  if (packet.path.transport == Transport::kTcp) world_.count_event("downlink datagram over TCP");
+}
+
+const AeadKey& DatagramChecker::get_key(const DatagramHeader& header) {
+  FlowHistory& flow = flows_.at(header.flow_id);
+  const auto [key, is_new_key] =
+      flow.keys.try_emplace({header.direction, header.epoch, header.client_epoch});
+  if (!is_new_key) return key->second;
+  key->second = derive_traffic_key(flow.secret, header.direction, header.flow_id, header.epoch,
+                                   header.client_epoch);
+  if (!derived_keys_.insert(copy_bytes(key->second.get_bytes())).second) {
+    throw Violation("P3", "flow {} shares a key between directions or epochs",
+                    to_string(header.flow_id));
+  }
+  return key->second;
+}
+
+DatagramChecker::PathHistory& DatagramChecker::get_path_history(const Packet& packet) {
+  return flows_.at(packet.datagram->header.flow_id)
+      .paths[{packet.proxy->get_process_id(), packet.path.address, packet.path.transport,
+              packet.datagram->header.client_epoch}];
+}
+
+// A prompt may go to an address that an earlier process of the same proxy has validated.
+void DatagramChecker::check_prompt(const Packet& packet, PathHistory& path) {
+  const auto& paths = flows_.at(packet.datagram->header.flow_id).paths;
+  const bool was_validated = std::ranges::any_of(paths, [&](const auto& entry) {
+    const auto& [process, address, transport, client_epoch] = entry.first;
+    return process.first == packet.proxy && address == packet.path.address &&
+           entry.second.is_validated;
+  });
+  const MonotonicTime now = packet.proxy->read_clock();
+  if (!was_validated || now < path.next_prompt_at) {
+    throw Violation("I7", "a prompt was too frequent or had no hint: {}", describe_packet(packet));
+  }
+  path.next_prompt_at = now + proxy::Worker::kMinPromptInterval;
+  world_.count_event("prompt to a hinted address");
+}
+
+void DatagramChecker::check_unvalidated_output(const Packet& packet, PathHistory& path) {
+  const Datagram& datagram = *packet.datagram;
+  path.sent_bytes += datagram.bytes.size();
+  if (path.sent_bytes > kMaxAmplification * path.received_bytes) {
+    throw Violation("I7", "an unvalidated address sent {} bytes and was sent {}: {}",
+                    path.received_bytes, path.sent_bytes, describe_packet(packet));
+  }
+  if (std::ranges::any_of(datagram.frames, is_relayed_frame)) {
+    throw Violation("I7", "a message frame went to an unvalidated address: {}",
+                    describe_packet(packet));
+  }
+  if (const auto* challenge = find_frame<PathChallengeFrame>(datagram.frames)) {
+    path.challenge_tokens.insert(challenge->token);
+    // The echo is the highest sequence number that the proxy has accepted.
+    if (!path.received_sequence_numbers.contains(datagram.echo)) {
+      throw Violation("I7", "an address that did not send the newest datagram was challenged: {}",
+                      describe_packet(packet));
+    }
+  }
+}
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "protocol/wire/handshake_messages.h"
+#include "simulator/network/packet.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+// Checks P3, P4, I1, I7 and I14 on the datagrams and trunk messages that enter and leave processes.
+// It knows every flow secret, and no internal state of a proxy. Each method may throw a Violation.
+class DatagramChecker {
+ public:
+  explicit DatagramChecker(World& world) : world_(world) {}
+
+  void record_flow(const FlowGrant& grant, const SecretKey& secret, const Host& phone,
+                   const IpAddress& handshake_ip);
+  // Call once for each datagram that a phone or a proxy has sealed. Returns it decrypted.
+  std::shared_ptr<Datagram> record_datagram(ByteView bytes);
+
+  void record_proxy_input(const Packet& packet);
+  void check_proxy_output(const Packet& packet);
+  void check_gateway_output(const Host& gateway, ByteView message);
+  void check_trunk_output(const Host& proxy, ByteView message);
+  void check_phone_acceptance(const Packet& packet);
+
+ private:
+  using FrameKey = std::pair<std::string, Bytes>;  // The identity and the encoded frame.
+
+  // The traffic of one client epoch between one proxy process and one address.
+  struct PathHistory {
+    MonotonicTime next_prompt_at;
+    std::size_t received_bytes = 0;
+    std::size_t sent_bytes = 0;
+    absl::flat_hash_set<std::uint64_t> challenge_tokens;
+    absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
+    // One of `challenge_tokens` has come back from this address, or the grant's token from the IP
+    // address to which that was sent.
+    bool is_validated = false;
+  };
+
+  struct FlowHistory {
+    SecretKey secret;
+    const Host* phone = nullptr;
+    IpAddress handshake_ip;
+    std::uint64_t address_token = 0;
+    std::vector<ClientEpoch> client_epochs{ClientEpoch{}};
+    absl::flat_hash_map<std::tuple<Direction, Epoch, ClientEpoch>, AeadKey> keys;
+    absl::flat_hash_set<std::tuple<Direction, Epoch, ClientEpoch, std::uint64_t>> used_nonces;
+    absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport, ClientEpoch>, PathHistory>
+        paths;
+    // By timestamp: the distinct keepalives that reached any proxy, minus the replies.
+    absl::flat_hash_map<std::uint32_t, int> unanswered_keepalive_counts;
+  };
+
+  const AeadKey& get_key(const DatagramHeader& header);
+  PathHistory& get_path_history(const Packet& packet);
+  void check_prompt(const Packet& packet, PathHistory& path);
+  static void check_unvalidated_output(const Packet& packet, PathHistory& path);
+
+  World& world_;
+  absl::flat_hash_map<FlowId, FlowHistory> flows_;
+  absl::flat_hash_set<Bytes> derived_keys_;
+  absl::flat_hash_map<Epoch, ProcessId> epoch_owners_;
+  // The distinct datagrams with a frame that reached any proxy, plus its returns, minus the
+  // proxies' trunk messages with it.
+  absl::flat_hash_map<FrameKey, int> unrelayed_frame_counts_;
+  // The trunk messages with a frame and a return request, minus its returns.
+  absl::flat_hash_map<FrameKey, int> returnable_frame_counts_;
+};
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,146 @@
+// When a phone moves to its partner cell and back, and what that costs.
+
+#include <gtest/gtest.h>
+
+#include "client/routes/cell_selector.h"
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+constexpr Duration kGuestInterval = KeepalivePolicy{}.interval;
+
+class GuestTest : public testing::Test {
+ protected:
+  GuestTest() {
+    cluster_.add_partner_cell();
+    cluster_.connect_phone();
+    cluster_.run_for(5min);
+  }
+
+  void set_home_running(bool is_running) {
+    for (const int index : cluster_.listed_indexes) cluster_.proxies[index].is_running = is_running;
+  }
+  [[nodiscard]] std::ptrdiff_t count_routes(const std::vector<int>& indexes) const {
+    return std::ranges::count_if(indexes, [&](int index) {
+      return cluster_.proxies[index].is_running &&
+             cluster_.can_reach_phone(cluster_.proxies[index]);
+    });
+  }
+  FakeCluster::Proxy& get_entry_proxy() { return cluster_.proxies[cluster_.partner_indexes[0]]; }
+
+  FakeCluster cluster_;
+};
+
+TEST_F(GuestTest, MessageReachesThePartnerWithinTheTakeoverBound) {
+  set_home_running(false);
+  EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
+  cluster_.run_for(2 * kGuestInterval);
+  EXPECT_TRUE(cluster_.get_status().is_guest);
+  EXPECT_EQ(count_routes(cluster_.partner_indexes), 3);
+  EXPECT_EQ(cluster_.connection_count, 1);
+}
+
+TEST_F(GuestTest, IdlePhoneIsReachableWithinAnIntervalAndTheTakeoverBound) {
+  cluster_.run_until_next_round();
+  cluster_.run_for(1s);
+  set_home_running(false);
+  EXPECT_LT(cluster_.run_until([&] { return count_routes(cluster_.partner_indexes) != 0; }),
+            kGuestInterval + timing::kMaxTakeoverDelay);
+}
+
+TEST_F(GuestTest, CellWithoutGatewaysIsLostToo) {
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].has_gateway = false;
+  EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
+}
+
+TEST_F(GuestTest, ProbeClassRanksCallsBeforeIdlePhones) {
+  get_entry_proxy().traffic_class = TrafficClass::kOrdinary;
+  set_home_running(false);
+  const auto has_probe = [&] { return get_entry_proxy().traffic_class != TrafficClass::kOrdinary; };
+  cluster_.run_until(has_probe);
+  EXPECT_EQ(get_entry_proxy().traffic_class, TrafficClass::kNewRoute);
+
+  FakeCluster caller;
+  caller.add_partner_cell();
+  caller.connect_phone();
+  caller.submit_message(copy_bytes(to_byte_view("ACK sip:bob@example.com SIP/2.0\r\n\r\n")));
+  caller.run_for(5min);
+  for (const int index : caller.listed_indexes) caller.proxies[index].is_running = false;
+  const FakeCluster::Proxy& entry = caller.proxies[caller.partner_indexes[0]];
+  caller.run_until([&] { return entry.traffic_class != TrafficClass::kOrdinary; });
+  EXPECT_EQ(entry.traffic_class, TrafficClass::kPathCheck);
+}
+
+TEST_F(GuestTest, OutageOfThePhonesLinkMovesNoPhone) {
+  for (Duration outage = 1s; outage < 50s; outage += 1300ms) {
+    cluster_.has_ipv4 = false;
+    if (outage / 1s % 2 == 0) cluster_.submit_message(500);
+    cluster_.run_for(outage);
+    cluster_.has_ipv4 = true;
+    cluster_.run_for(5min);
+    ASSERT_EQ(get_entry_proxy().keepalive_count, 0) << outage / 1ms;
+  }
+}
+
+TEST_F(GuestTest, GuestReturnsWithoutEverBeingUnreachable) {
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].clock_error = 20s;
+  set_home_running(false);
+  cluster_.run_for(20min);
+  const int initial_count = cluster_.datagram_count;
+  cluster_.run_for(CellSelector::kReturnRoundCount * kGuestInterval);
+  EXPECT_LE(cluster_.datagram_count - initial_count, 3.2 * CellSelector::kReturnRoundCount);
+
+  for (const int index : cluster_.listed_indexes)
+    FakeCluster::restart_proxy(cluster_.proxies[index]);
+  const Duration elapsed = cluster_.run_until(
+      [&] {
+        EXPECT_GE(count_routes(cluster_.listed_indexes) + count_routes(cluster_.partner_indexes),
+                  2);
+        return count_routes(cluster_.partner_indexes) == 0;
+      },
+      1h);
+  EXPECT_LE(elapsed, CellSelector::kReturnRoundCount * kGuestInterval);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  EXPECT_LT(cluster_.latest_message_deadline, cluster_.get_cluster_time() + kSendTimeout);
+  EXPECT_EQ(cluster_.connection_count, 1);
+}
+
+TEST_F(GuestTest, LateAnswerOfTheHomeMovesNoGuest) {
+  set_home_running(false);
+  cluster_.run_for(5min);
+  set_home_running(true);
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].reply_delay = 3s;
+  const int initial_count = cluster_.proxies[0].keepalive_count;
+  cluster_.run_for(1h);
+  EXPECT_EQ(cluster_.proxies[0].keepalive_count, initial_count);
+  EXPECT_TRUE(cluster_.get_status().is_guest);
+}
+
+TEST_F(GuestTest, GuestReturnsAtOnceIfThePartnerFails) {
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].clock_error = 20s;
+  set_home_running(false);
+  cluster_.run_for(10min);
+  set_home_running(true);
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].is_running = false;
+  cluster_.run_for(2 * kGuestInterval + timing::kMaxTakeoverDelay);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  EXPECT_LT(cluster_.latest_message_deadline, cluster_.get_cluster_time() + kSendTimeout);
+}
+
+TEST_F(GuestTest, GuestStaysWhileItsHomeHasNoGateway) {
+  set_home_running(false);
+  cluster_.run_for(5min);
+  set_home_running(true);
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].has_gateway = false;
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+    ASSERT_TRUE(cluster_.get_status().is_guest);
+    cluster_.run_for(7s);
+  }
+}
+
+}  // namespace
+}  // namespace sigedge::client
