@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(sigedge VERSION 0.4.0 LANGUAGES C CXX)
+project(sigedge VERSION 0.5.0 LANGUAGES C CXX)
 
 option(SIGEDGE_BUILD_TESTS "Build the unit tests and the simulator" ON)
 
