@@ -1,4 +1,4 @@
-// Measures store processes through the production client. docs/store.md describes the phases.
+// Measures store processes through the production client.
 
 #include <absl/strings/str_split.h>
 

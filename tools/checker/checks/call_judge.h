@@ -1,4 +1,4 @@
-// Judges calls by what their two phones saw. docs/load-testing.md defines the groups and the rules.
+// Judges calls by what their two phones saw. docs/load-testing.md says what each group excuses.
 #pragma once
 
 #include <bitset>

@@ -7,7 +7,7 @@ namespace {
 
 // It can change the route list, a minority flag and an epoch.
 constexpr int kMaxPacketsPerNodeChange = 2 * kPacketsPerRouteList + kPacketsPerEpoch;
-// From docs/protocol.md.
+// From docs/load-testing.md.
 constexpr int kMaxIntervalDivisor = 3;
 
 }  // namespace

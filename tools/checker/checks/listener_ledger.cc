@@ -5,7 +5,7 @@
 namespace sigedge::checker {
 namespace {
 
-// The numbers of docs/listener.md and docs/load-testing.md.
+// The allowances of P6 for a listener's clients.
 constexpr Duration kTrunkRecoveryTime = 5s;
 constexpr Duration kMaxReconnectTime = 15s;
 constexpr Duration kOutageDetectionTime = 5s;
