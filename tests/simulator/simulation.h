@@ -18,9 +18,11 @@ enum class StrictCheck {
   kCut,           // The delivery bound holds during a cut's first 5 s.
   kCoreReset,     // The same for a message whose connection to the core was reset.
   kSipBurst,      // Takeover is hitless in a burst of SIP's retransmissions.
+  kChallenges,    // A proxy repeats no liveness challenge.
 };
-inline constexpr auto kStrictCheckNames = std::to_array<std::string_view>(
-    {"progress", "settling", "transactions", "long-surge", "cut", "core-reset", "sip-burst"});
+inline constexpr auto kStrictCheckNames =
+    std::to_array<std::string_view>({"progress", "settling", "transactions", "long-surge", "cut",
+                                     "core-reset", "sip-burst", "challenges"});
 
 struct SimulationOptions {
   std::optional<Profile> profile;  // Without one, the seed selects it.

@@ -36,6 +36,7 @@ def make_failing_case(check_name, profile, seed_count, reason):
         make_failing_case("progress", "chaos", 1500, "an idle phone recovers after over 60 s"),
         make_failing_case("settling", "congestion", 360, "TCP phones prolong congestion"),
         make_failing_case("transactions", "congestion", 120, "SIP's copies prolong congestion"),
+        make_failing_case("challenges", "access", 500, "a proxy repeats a liveness challenge"),
         make_failing_case("core-reset", "membership", 2000, "a request is resent after over 5 s"),
     ],
 )

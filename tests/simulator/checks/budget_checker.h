@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include "checker/promise_bounds.h"
 #include "checker/record/packet_rate.h"
@@ -17,7 +18,6 @@ class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
-    kPacketOfClone = 1,
     kNewChallenge = checker::kPacketsPerChallenge,
     kNewTcpConnection = checker::kPacketsPerTcpConnection,
     kNewEpoch = checker::kPacketsPerEpoch,
@@ -30,9 +30,15 @@ class BudgetChecker {
 
   // Call before the first phone starts.
   void ignore_past_changes();
-  void record_change(const Host& phone, Change change);
-  // The bound is that of one process.
-  void record_restart(const Host& phone) { phones_[phone.index].control_packets.clear(); }
+  // A phone's successive processes share one bound.
+  void record_change(const Host& phone, Change change) { add_change(phones_[phone.index], change); }
+  // A process that runs beside its phone's has a bound of its own. Call before each of its
+  // datagrams.
+  void record_clone(ClientEpoch client_epoch);
+  // The recipient of `datagram` has learned that another has used its flow.
+  void record_sequence_floor(const Datagram& datagram) {
+    add_change(get_history(datagram), Change::kNewNetwork);
+  }
   void record_new_address(const Host& phone) { ++phones_[phone.index].address_change_count; }
   // Call for every datagram that a proxy sends.
   void record_downlink(const Host& proxy, const Datagram& datagram);
@@ -41,10 +47,14 @@ class BudgetChecker {
   // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
   // Call for every TCP connection attempt.
-  void check_control_packet(const Host& phone);
+  void check_control_packet(const Host& phone) {
+    check_control_packet(phone, phones_[phone.index]);
+  }
   // Checks the fleet's rate from `failure_time` until now against that from `baseline_start` until
   // then. Phones that have had an outage of their link do not count.
   void check_fleet_rate(Duration baseline_start, Duration failure_time) const;
+  // Call for every datagram that a proxy sends because of an input.
+  void record_prompted(const Host& proxy, const Datagram& datagram);
   // Call for every datagram that a proxy sends without any input.
   void check_unprompted(const Host& proxy, const Datagram& datagram);
   // Returns how many control packets all phones have sent.
@@ -72,14 +82,25 @@ class BudgetChecker {
     std::size_t undelivered_list_count = 0;
     bool is_minority = false;
     std::optional<std::uint64_t> open_token;  // Of a challenge, until a keepalive reply.
-    std::size_t unprompted_count = 0;
   };
+
+  // Of one proxy and one flow.
+  struct UnpromptedHistory {
+    std::size_t count = 0;
+    MonotonicTime liveness_check_ends_at;
+    int remaining_challenge_count = 0;
+  };
+
+  void add_change(PhoneHistory& history, Change change);
+  void check_control_packet(const Host& phone, PhoneHistory& history);
+  PhoneHistory& get_history(const Datagram& datagram);
+  RouteHistory& get_route(const Host& proxy, const Datagram& datagram);
 
   World& world_;
   std::map<std::size_t, PhoneHistory> phones_;  // By index.
-  absl::flat_hash_map<std::pair<const Host*, FlowId>, RouteHistory> routes_;
-  // By proxy and phone: how often the proxy may still challenge the phone's other flow.
-  absl::flat_hash_map<std::pair<const Host*, const Host*>, int> liveness_challenge_counts_;
+  absl::node_hash_map<ClientEpoch, PhoneHistory> clones_;
+  absl::flat_hash_map<std::tuple<const Host*, FlowId, const PhoneHistory*>, RouteHistory> routes_;
+  absl::flat_hash_map<std::pair<const Host*, FlowId>, UnpromptedHistory> unprompted_;
   absl::flat_hash_map<const Host*, std::size_t> initial_change_counts_;  // By proxy.
   std::size_t uplink_count_ = 0;
 };

@@ -25,7 +25,6 @@ PhoneProcess::PhoneProcess(World& world, Host& host, bool is_clone)
       client_(options_, world.random, *this),
       timer_(host, [this] { handle_timeout(); }) {
   options_.has_tcp_fallback = !is_clone;
-  if (!is_clone) world.budget_checker.record_restart(host);
   if (!world.saved_flows[host.index].empty() && (is_clone || world.random.generate_bool(80))) {
     resume_flow();
   }
@@ -82,10 +81,12 @@ void PhoneProcess::receive_packet(const Packet& packet) {
 void PhoneProcess::process_packet(const Packet& packet) {
   const DatagramHeader& header = packet.datagram->header;
   const auto* floor = find_frame<SequenceFloorFrame>(packet.datagram->frames);
-  if (floor != nullptr && !is_clone_ &&
-      floor->highest_number > highest_sent_numbers_[header.flow_id]) {
+  const auto sent = highest_sent_numbers_.find({header.flow_id, header.client_epoch});
+  if (floor != nullptr && sent != highest_sent_numbers_.end() &&
+      floor->highest_number > sent->second) {
+    sent->second = floor->highest_number;
     world_.count_event("sequence floor of another process");
-    world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewNetwork);
+    world_.budget_checker.record_sequence_floor(*packet.datagram);
   }
   const std::optional<DropReason> drop_reason =
       client_.handle_datagram(host_.read_clock(), packet.datagram->bytes, {packet.path.transport});
@@ -121,10 +122,9 @@ bool PhoneProcess::is_ready() const {
 void PhoneProcess::send_datagram(const SocketAddress& destination, Transport transport,
                                  ByteView datagram) {
   const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);
-  highest_sent_numbers_[decrypted->header.flow_id] = decrypted->header.sequence_number;
-  if (is_clone_ && std::ranges::none_of(decrypted->frames, is_relayed_frame)) {
-    world_.budget_checker.record_change(host_, BudgetChecker::Change::kPacketOfClone);
-  }
+  const DatagramHeader& header = decrypted->header;
+  highest_sent_numbers_[{header.flow_id, header.client_epoch}] = header.sequence_number;
+  if (is_clone_) world_.budget_checker.record_clone(header.client_epoch);
   world_.access_network.send_uplink(host_, destination, transport, decrypted);
 
   const auto* fragment = find_frame<FragmentFrame>(decrypted->frames);

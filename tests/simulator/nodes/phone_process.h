@@ -63,7 +63,7 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   bool is_clone_;
   bool has_stopped_ = false;  // Only a clone stops before its host's process.
   std::vector<std::unique_ptr<PhoneProcess>> clones_;
-  std::map<FlowId, std::uint64_t> highest_sent_numbers_;
+  std::map<std::pair<FlowId, ClientEpoch>, std::uint64_t> highest_sent_numbers_;
   client::ClientOptions options_;
   client::Client client_;
   sip::RequestFilter filter_;

@@ -114,7 +114,8 @@ void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram
   get_capacity().add_packet(world_.scheduler.get_time());
   const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);
   world_.access_network.send_downlink(host_, path, decrypted);
-  if (is_sending_unprompted_) world_.budget_checker.check_unprompted(host_, *decrypted);
+  is_sending_unprompted_ ? world_.budget_checker.check_unprompted(host_, *decrypted)
+                         : world_.budget_checker.record_prompted(host_, *decrypted);
 }
 
 void WorkerThread::read_record(const FlowId& flow_id) {

@@ -21,6 +21,11 @@ class ControlRateChecker {
   void set_node_change_count(std::size_t count) { node_change_count_ = count; }
   // Another client starts under `phone_index`.
   void reset_phone(std::uint32_t phone_index) { phones_[phone_index] = {}; }
+  // The phone's next process resumes its flow. Both share one bound.
+  void record_restart(std::uint32_t phone_index) {
+    phones_[phone_index].routes = {};
+    phones_[phone_index].discovered_proxies.reset();
+  }
   void record_flow(std::uint32_t phone_index, MonotonicTime now,
                    const ListedProxies& listed_proxies);
   // Call it before the phone handles the datagram.

@@ -298,7 +298,7 @@ void PhoneFleet::resume_phone(std::uint32_t phone_index, const client::SavedFlow
   resumption_times_[phone_index] = now.monotonic + 4 * one_way_delay;
   owners_by_flow_[phone.flow.key] = {phone_index, one_way_delay};
   const checker::ListedProxies listed = list_proxies(state_.context, saved.grant.routes);
-  state_.control_rates.reset_phone(phone_index);
+  state_.control_rates.record_restart(phone_index);
   state_.control_rates.record_flow(phone_index, now.monotonic, listed);
   state_.routes.record_flow(phone_index, now.monotonic - state_.origin, listed,
                             phone.nat.get_timeout());
