@@ -13,6 +13,12 @@ namespace {
 // The fixture is the home, cell 1.
 class CopyTest : public testing::Test, protected TestCluster {
  protected:
+  struct UncheckedRecord {
+    SealedRecord record;
+    MonotonicTime written_at;
+    MonotonicTime due_at;
+  };
+
   void SetUp() override {
     cell_id = CellId{1};
     partner.cell_id = CellId{2};
@@ -40,17 +46,21 @@ class CopyTest : public testing::Test, protected TestCluster {
   }
 
   // Writes 200 records a second, and checks that the lag covers each record that is not copied,
-  // from the time at which its sender has it.
+  // from its write, or from its arrival at its sender within `max_repair_time`.
   void run_load(Duration duration) {
     for (const MonotonicTime end = now + duration; now < end; run_for(100ms)) {
       add_records(20);
-      while (written_at.size() < records.size() && has_reached_sender(records[written_at.size()]))
-        written_at.push_back(now);
+      for (const SealedRecord& record : std::span(records).last(20))
+        unchecked.push_back({record, now, now + max_repair_time});
       const MonotonicTime copied_until = now - get_lag();
-      for (; checked_count < written_at.size() && written_at[checked_count] < copied_until;
-           ++checked_count) {
-        ASSERT_GE(partner.count_copies(records[checked_count]), min_copy_count) << checked_count;
-      }
+      std::erase_if(unchecked, [&](UncheckedRecord& entry) {
+        if (has_reached_sender(entry.record)) entry.due_at = std::min(entry.due_at, now);
+        if (partner.count_copies(entry.record) >= min_copy_count)
+          return entry.due_at < copied_until;
+        has_unreported_record |= entry.written_at < copied_until;
+        EXPECT_GE(entry.due_at, copied_until) << to_string(entry.record.flow_id);
+        return entry.due_at < copied_until;
+      });
       max_lag = std::max(max_lag, get_lag());
     }
   }
@@ -90,8 +100,10 @@ class CopyTest : public testing::Test, protected TestCluster {
 
   TestCluster partner;
   std::vector<SealedRecord> records;
-  std::vector<MonotonicTime> written_at;
-  std::size_t checked_count = 0;
+  std::vector<UncheckedRecord> unchecked;
+  // A known issue: the lag omits a record that has missed its sender.
+  Duration max_repair_time{};
+  bool has_unreported_record = false;
   std::size_t min_copy_count = 2;
   Duration max_lag{};
 };
@@ -213,6 +225,7 @@ TEST_F(CopyTest, RefillsPartnerThatLostAllDisks) {
 }
 
 TEST_F(CopyTest, FollowsMovesInBothCellsFromOneSeed) {
+  max_repair_time = 10s;
   start_partner(1);
   add_records(2000);
   for (TestCluster* cell : {static_cast<TestCluster*>(this), &partner}) {
@@ -227,6 +240,7 @@ TEST_F(CopyTest, FollowsMovesInBothCellsFromOneSeed) {
   run_load(3s);
   EXPECT_LT(get_lag(), 1500ms);
   EXPECT_TRUE(wait_until_copied(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_unreported_record), "has_unreported_record");
 }
 
 TEST_F(CopyTest, CopiesFromTheFutureLeaveThePartnersTimeAlone) {
@@ -279,7 +293,8 @@ TEST_P(RandomCopyTest, LagCoversEveryMissingRecordAndCopiesConverge) {
   std::mt19937 random(GetParam());
   partner_delay = 2ms * (random() % 80);
   start_partner(1 + random() % 3);
-  min_copy_count = 1;  // One of a quorum's disks can be lost.
+  max_repair_time = 15s;  // After a fault of up to 5 s.
+  min_copy_count = 1;     // One of a quorum's disks can be lost.
   const std::array<TestCluster*, 2> cells{this, &partner};
   for (int round = 0; round < 6 && !HasFatalFailure(); ++round) {
     is_partner_cut_off = random() % 4 == 0;
