@@ -8,6 +8,17 @@ namespace sigedge::simulator {
 namespace {
 
 constexpr std::size_t kMaxAmplification = 3;
+constexpr Duration kAddressTokenLifetime = 10min;
+
+bool has_message_frame(const Datagram& datagram) {
+  return std::ranges::any_of(datagram.frames, is_relayed_frame);
+}
+
+// The flag is also set for a challenged address that lost to the flow's previous one.
+bool has_validation_flag(const Datagram& datagram) {
+  const auto* reply = find_frame<KeepaliveReplyFrame>(datagram.frames);
+  return reply != nullptr && reply->is_path_validated;
+}
 
 }  // namespace
 
@@ -16,7 +27,8 @@ void DatagramChecker::record_flow(const FlowGrant& grant, const SecretKey& secre
   flows_[grant.flow_id] = {.secret = secret,
                            .phone = &phone,
                            .handshake_ip = handshake_ip,
-                           .address_token = grant.extension->address_token};
+                           .address_token = grant.extension->address_token,
+                           .issued_at = grant.issued_at};
 }
 
 std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
@@ -58,7 +70,8 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
   return datagram;
 }
 
-void DatagramChecker::record_proxy_input(const Packet& packet) {
+void DatagramChecker::record_proxy_input(const Packet& packet,
+                                         std::optional<ClusterTime> proxy_time) {
   Datagram& datagram = *packet.datagram;
   if (!datagram.is_authentic) return world_.count_event("altered datagram at a proxy");
 
@@ -67,11 +80,10 @@ void DatagramChecker::record_proxy_input(const Packet& packet) {
     path.received_sequence_numbers.insert(datagram.header.sequence_number);
     const auto* response = find_frame<PathResponseFrame>(datagram.frames);
     path.is_validated = response != nullptr && path.challenge_tokens.contains(response->token);
-    const FlowHistory& flow = flows_.at(datagram.header.flow_id);
-    const auto* proof = find_frame<AddressTokenFrame>(datagram.frames);
-    path.is_validated |= proof != nullptr && proof->token == flow.address_token &&
-                         packet.path.address.ip == flow.handshake_ip;
+    path.has_address_token |= has_valid_address_token(packet, proxy_time);
   }
+  if (find_frame<CloseFrame>(datagram.frames) != nullptr)
+    get_process_history(packet).has_address = false;
 
   if (std::exchange(datagram.has_reached_proxy, true)) {
     return world_.count_event("replayed datagram at a proxy");
@@ -88,6 +100,12 @@ void DatagramChecker::record_proxy_input(const Packet& packet) {
   }
 }
 
+void DatagramChecker::record_flow_load(const Host& proxy, const FlowId& flow_id) {
+  if (const auto flow = flows_.find(flow_id); flow != flows_.end()) {
+    flow->second.processes[proxy.get_process_id()].has_address = false;
+  }
+}
+
 void DatagramChecker::check_proxy_output(const Packet& packet) {
   const Datagram& datagram = *packet.datagram;
   const ProcessId process = packet.proxy->get_process_id();
@@ -99,11 +117,15 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
       --flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[reply->timestamp] < 0) {
     throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
   }
-  PathHistory& path = get_path_history(packet);
-  if (path.is_validated) return;
-  const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&
-                         find_frame<RouteAlertFrame>(datagram.frames) != nullptr;
-  is_prompt ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
+  if (PathHistory& path = get_path_history(packet); !path.is_validated) {
+    const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&
+                           find_frame<RouteAlertFrame>(datagram.frames) != nullptr;
+    is_prompt ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
+  }
+  if (find_frame<ResyncFrame>(datagram.frames) != nullptr) return;  // It echoes a dropped datagram.
+  ProcessHistory& history = get_process_history(packet);
+  history.highest_echo = std::max(history.highest_echo, datagram.echo);
+  history.has_address |= has_message_frame(datagram) || has_validation_flag(datagram);
 }
 
 // A returned frame may be relayed once more.
@@ -140,8 +162,7 @@ void DatagramChecker::check_phone_acceptance(const Packet& packet) {
                     describe_packet(packet));
   }
   if (find_frame<ResyncFrame>(datagram.frames) != nullptr) world_.count_event("resync");
-  if (datagram.header.client_epoch != ClientEpoch{} &&
-      std::ranges::any_of(datagram.frames, is_relayed_frame)) {
+  if (datagram.header.client_epoch != ClientEpoch{} && has_message_frame(datagram)) {
     world_.count_event("message frame for a resumed flow");
   }
   if (packet.path.transport == Transport::kTcp) world_.count_event("downlink datagram over TCP");
@@ -167,13 +188,31 @@ DatagramChecker::PathHistory& DatagramChecker::get_path_history(const Packet& pa
               packet.datagram->header.client_epoch}];
 }
 
+DatagramChecker::ProcessHistory& DatagramChecker::get_process_history(const Packet& packet) {
+  return flows_.at(packet.datagram->header.flow_id).processes[packet.proxy->get_process_id()];
+}
+
+bool DatagramChecker::has_valid_address_token(const Packet& packet,
+                                              std::optional<ClusterTime> proxy_time) {
+  const Datagram& datagram = *packet.datagram;
+  const FlowHistory& flow = flows_.at(datagram.header.flow_id);
+  const auto* proof = find_frame<AddressTokenFrame>(datagram.frames);
+  if (proof == nullptr || !proxy_time) return false;
+  if (*proxy_time - flow.issued_at > kAddressTokenLifetime) {
+    world_.count_event("expired address token");
+    return false;
+  }
+  return proof->token == flow.address_token && packet.path.address.ip == flow.handshake_ip &&
+         datagram.header.sequence_number > get_process_history(packet).highest_echo;
+}
+
 // A prompt may go to an address that an earlier process of the same proxy has validated.
 void DatagramChecker::check_prompt(const Packet& packet, PathHistory& path) {
   const auto& paths = flows_.at(packet.datagram->header.flow_id).paths;
   const bool was_validated = std::ranges::any_of(paths, [&](const auto& entry) {
     const auto& [process, address, transport, client_epoch] = entry.first;
     return process.first == packet.proxy && address == packet.path.address &&
-           entry.second.is_validated;
+           (entry.second.is_validated || entry.second.has_address_token);
   });
   const MonotonicTime now = packet.proxy->read_clock();
   if (!was_validated || now < path.next_prompt_at) {
@@ -183,25 +222,33 @@ void DatagramChecker::check_prompt(const Packet& packet, PathHistory& path) {
   world_.count_event("prompt to a hinted address");
 }
 
+// The first datagram that needs a validated address shows that the proxy has accepted the token.
 void DatagramChecker::check_unvalidated_output(const Packet& packet, PathHistory& path) {
   const Datagram& datagram = *packet.datagram;
   path.sent_bytes += datagram.bytes.size();
+  bool& has_address = get_process_history(packet).has_address;
+  std::string violation;
   if (path.sent_bytes > kMaxAmplification * path.received_bytes) {
-    throw Violation("I7", "an unvalidated address sent {} bytes and was sent {}: {}",
-                    path.received_bytes, path.sent_bytes, describe_packet(packet));
+    violation = fmt::format("sent {} bytes and was sent {}", path.received_bytes, path.sent_bytes);
   }
-  if (std::ranges::any_of(datagram.frames, is_relayed_frame)) {
-    throw Violation("I7", "a message frame went to an unvalidated address: {}",
-                    describe_packet(packet));
-  }
+  if (has_message_frame(datagram)) violation = "got a message frame";
+  if (has_validation_flag(datagram) &&
+      (path.challenge_tokens.empty() || (path.has_address_token && !has_address)))
+    violation = "was reported as validated";
   if (const auto* challenge = find_frame<PathChallengeFrame>(datagram.frames)) {
     path.challenge_tokens.insert(challenge->token);
     // The echo is the highest sequence number that the proxy has accepted.
     if (!path.received_sequence_numbers.contains(datagram.echo)) {
-      throw Violation("I7", "an address that did not send the newest datagram was challenged: {}",
-                      describe_packet(packet));
+      violation = "was challenged although it did not send the newest datagram";
     }
   }
+  if (violation.empty()) return;
+  if (!path.has_address_token || std::exchange(has_address, true)) {
+    throw Violation("I7", "an unvalidated address {}, with has_address_token={}: {}", violation,
+                    path.has_address_token, describe_packet(packet));
+  }
+  path.is_validated = true;
+  world_.count_event("address validated by its token");
 }
 
 }  // namespace sigedge::simulator

@@ -21,7 +21,9 @@ class DatagramChecker {
   // Call once for each datagram that a phone or a proxy has sealed. Returns it decrypted.
   std::shared_ptr<Datagram> record_datagram(ByteView bytes);
 
-  void record_proxy_input(const Packet& packet);
+  void record_proxy_input(const Packet& packet, std::optional<ClusterTime> proxy_time);
+  // A proxy reads a record only while it has no state of the flow, and so no address.
+  void record_flow_load(const Host& proxy, const FlowId& flow_id);
   void check_proxy_output(const Packet& packet);
   void check_gateway_output(const Host& gateway, ByteView message);
   void check_trunk_output(const Host& proxy, ByteView message);
@@ -37,9 +39,16 @@ class DatagramChecker {
     std::size_t sent_bytes = 0;
     absl::flat_hash_set<std::uint64_t> challenge_tokens;
     absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
-    // One of `challenge_tokens` has come back from this address, or the grant's token from the IP
-    // address to which that was sent.
+    // The grant's token has come from the handshake's IP address, unexpired, in a newest datagram.
+    bool has_address_token = false;
+    // One of `challenge_tokens` has come back, or the proxy has used the token for a first address.
     bool is_validated = false;
+  };
+
+  // What one proxy process has revealed about its state of a flow.
+  struct ProcessHistory {
+    std::uint64_t highest_echo = 0;
+    bool has_address = false;
   };
 
   struct FlowHistory {
@@ -47,6 +56,8 @@ class DatagramChecker {
     const Host* phone = nullptr;
     IpAddress handshake_ip;
     std::uint64_t address_token = 0;
+    ClusterTime issued_at;
+    absl::flat_hash_map<ProcessId, ProcessHistory> processes;
     std::vector<ClientEpoch> client_epochs{ClientEpoch{}};
     absl::flat_hash_map<std::tuple<Direction, Epoch, ClientEpoch>, AeadKey> keys;
     absl::flat_hash_set<std::tuple<Direction, Epoch, ClientEpoch, std::uint64_t>> used_nonces;
@@ -58,8 +69,10 @@ class DatagramChecker {
 
   const AeadKey& get_key(const DatagramHeader& header);
   PathHistory& get_path_history(const Packet& packet);
+  ProcessHistory& get_process_history(const Packet& packet);
+  bool has_valid_address_token(const Packet& packet, std::optional<ClusterTime> proxy_time);
   void check_prompt(const Packet& packet, PathHistory& path);
-  static void check_unvalidated_output(const Packet& packet, PathHistory& path);
+  void check_unvalidated_output(const Packet& packet, PathHistory& path);
 
   World& world_;
   absl::flat_hash_map<FlowId, FlowHistory> flows_;

@@ -52,7 +52,7 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
 void ProxyProcess::receive_packet(const Packet& packet) {
   world_.trace_packet("received", packet);
   const bool is_copy = packet.datagram->has_reached_proxy;
-  world_.datagram_checker.record_proxy_input(packet);
+  world_.datagram_checker.record_proxy_input(packet, workers_.front().read_cluster_time());
 
   ByteReader reader(packet.datagram->bytes);
   reader.read_bytes(kDatagramFlowIdOffset + kFlowIdShardOffset);

@@ -119,6 +119,7 @@ void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram
 }
 
 void WorkerThread::read_record(const FlowId& flow_id) {
+  world_.datagram_checker.record_flow_load(host_, flow_id);
   read_checked_record(flow_id, [this, flow_id](const store::ReadResult& result) {
     if (result) return get_worker().handle_record(host_.read_clock(), *result);
     using enum proxy::ReadFailure;
