@@ -6,8 +6,8 @@ add_executable(sigedge-fuzzer ${sources})
 set_target_properties(sigedge-fuzzer PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 target_include_directories(sigedge-fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sigedge-fuzzer PRIVATE
-  sigedge_client sigedge_control sigedge_gateway sigedge_listener sigedge_proxy sigedge_sip
-  sigedge_store)
+  sigedge_agent sigedge_client sigedge_control sigedge_gateway sigedge_listener sigedge_proxy
+  sigedge_sip sigedge_store)
 
 if(SIGEDGE_USE_LIBFUZZER)
   target_sources(sigedge-fuzzer PRIVATE libfuzzer_main.cc)

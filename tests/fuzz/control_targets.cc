@@ -18,6 +18,7 @@ void test_control_json(ByteView input) {
   check_round_trip(text, control::decode_named_values, control::encode_named_values);
   check_round_trip(input, control::decode_phone_query, control::encode_phone_query);
   check_round_trip(input, control::decode_phone_report, control::encode_phone_report);
+  check_round_trip(text, control::decode_deactivation, control::encode_deactivation);
   std::ignore = control::has_signature(text);
   std::ignore = control::parse_etcd_response(text);
 }
@@ -73,6 +74,7 @@ std::vector<FuzzTarget> make_control_targets() {
         encode_member(GatewayMember{"gateway", {address}}),
         encode_member(control::StoreRegistration{"store", "zone", address}),
         copy_text_bytes(control::encode_revocation_record({1, kStartClusterTime})),
+        copy_text_bytes(control::encode_deactivation(1)),
         copy_text_bytes(R"({"error":{"message":"failed"}})"),
         copy_text_bytes(R"({"result":{"header":{"revision":"7"},"ID":"1","TTL":"5","prev_kv":{},)"
                         R"("kvs":[{"key":"YQ=="}],"events":[{"kv":{"version":"1"}}]}})")}},

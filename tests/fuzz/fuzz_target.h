@@ -22,16 +22,18 @@ std::vector<FuzzTarget> make_store_targets();
 std::vector<FuzzTarget> make_sip_targets();
 std::vector<FuzzTarget> make_control_targets();
 std::vector<FuzzTarget> make_listener_targets();
+std::vector<FuzzTarget> make_file_targets();
 FuzzTarget make_client_target();
+FuzzTarget make_saved_flow_target();
 FuzzTarget make_worker_target();
 FuzzTarget make_relay_target();
 FuzzTarget make_token_target();
 
 inline std::vector<FuzzTarget> make_all_targets() {
-  std::vector<FuzzTarget> targets{make_client_target(), make_worker_target(), make_relay_target(),
-                                  make_token_target()};
+  std::vector<FuzzTarget> targets{make_client_target(), make_saved_flow_target(),
+                                  make_worker_target(), make_relay_target(), make_token_target()};
   for (const auto& group : {make_protocol_targets(), make_store_targets(), make_sip_targets(),
-                            make_control_targets(), make_listener_targets()}) {
+                            make_control_targets(), make_listener_targets(), make_file_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -77,28 +77,76 @@ FuzzTarget make_cell_link_target() {
   return target;
 }
 
+// Follows docs/protocol.md, and not the decoder: only the scope and key of a home request may
+// differ.
+bool is_same_renewal(ByteView input, ByteView plain_renewal) {
+  constexpr std::size_t kTimeOffset = 22;
+  constexpr std::size_t kProofOffset = 30;
+  if (input.size() != plain_renewal.size() ||
+      !std::ranges::equal(input.first(kTimeOffset), plain_renewal.first(kTimeOffset)) ||
+      !std::ranges::equal(input.subspan(kProofOffset), plain_renewal.subspan(kProofOffset))) {
+    return false;
+  }
+  const std::uint64_t field = ByteReader(input.subspan(kTimeOffset)).read_u64();
+  const bool is_home_request = field >> 61 == 1 && (field >> 58) % 8 <= 2;
+  return is_home_request
+             ? ClusterTime(std::chrono::milliseconds(field % (1ULL << 42))) == kStartClusterTime
+             : std::ranges::equal(input, plain_renewal);
+}
+
 FuzzTarget make_handshake_target() {
-  const FlowGrant grant = make_flow_grant(0);
-  const Bytes renewal = copy_bytes(encode_preamble(make_renewal_preamble(
-      grant.flow_id, derive_renewal_key(*get_key_ring(), grant.flow_id), kStartClusterTime)));
+  FlowGrant grant = make_flow_grant(0);
+  Preamble preamble = make_renewal_preamble(
+      grant.flow_id, derive_renewal_key(*get_key_ring(), grant.flow_id), kStartClusterTime);
+  const Bytes renewal = copy_bytes(encode_preamble(preamble));
   const auto test_input = [renewal](ByteView input) {
-    check_round_trip(input, decode_preamble, encode_preamble);
     check_round_trip(input, decode_verdict, encode_verdict);
-    std::ignore = find_preamble(input);
+    SIGEDGE_CHECK(!decode_verdict(input) || peek_verdict_size(input) == input.size());
     check_round_trip(input, decode_flow_request, encode_flow_request);
+    for (const bool has_token : {false, true})
+      std::ignore = is_flow_request_complete(input, has_token);
     check_round_trip(input, decode_flow_response, encode_flow_response);
-    if (std::optional<Preamble> preamble = decode_preamble(input)) {
-      const bool is_valid =
-          verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime).has_value();
-      preamble->home.reset();  // The proof does not cover it.
-      SIGEDGE_CHECK(is_valid == std::ranges::equal(encode_preamble(*preamble), renewal));
-    }
+    const std::optional<Preamble> decoded = decode_preamble(input);
+    SIGEDGE_CHECK(!decoded || std::ranges::equal(encode_preamble(*decoded), input));
+    const bool is_valid =
+        decoded && verify_renewal_preamble(*get_key_ring(), *decoded, kStartClusterTime);
+    SIGEDGE_CHECK(is_valid == is_same_renewal(input, renewal));
   };
-  return {"handshake",
-          test_input,
-          {renewal, encode_verdict({}), encode_verdict({.homes = {{1, {SocketAddress{}}}}}),
-           copy_bytes(encode_flow_request({})), encode_flow_response(grant),
-           encode_flow_response(FlowRetry{1s}), encode_flow_response(FlowDenial::kRevoked)}};
+  const HomeList homes = {{1, {make_address(1)}}, {2, {make_address(2), make_address(3)}}};
+  FuzzTarget target{
+      "handshake",
+      test_input,
+      {renewal, encode_verdict({}), encode_verdict({.homes = homes}),
+       encode_verdict({.is_unavailable = true}), encode_flow_request({}),
+       encode_flow_request({.token = "a.b.c"}), encode_flow_response(grant),
+       encode_flow_response(FlowRetry{1s}), encode_flow_response(FlowDenial::kRevoked)}};
+  preamble.home = {HomeKey{7}, HomeScope::kThisCell};
+  grant.identity = "sip:a@b";
+  grant.extension = {1, homes};
+  target.seed_inputs.push_back(copy_bytes(encode_preamble(preamble)));
+  target.seed_inputs.push_back(encode_flow_response(grant));
+  return target;
+}
+
+FuzzTarget make_tls_framing_target() {
+  const std::string protocol = encode_preamble_protocol({.home = HomeRequest{}});
+  Bytes hello(5 + 4 + 2 + 32 + 1 + 2 + 1);  // Every field before the extensions is empty.
+  hello.front() = 22;
+  ByteWriter writer(hello);
+  for (const std::size_t field :
+       {protocol.size() + 7, std::size_t{16}, protocol.size() + 3, protocol.size() + 1})
+    writer.write_u16(field);
+  writer.write_u8(protocol.size());
+  writer.write_bytes(to_byte_view(protocol));
+  SIGEDGE_CHECK(find_preamble(hello).is_check);
+  const auto test_input = [](ByteView input) {
+    std::ignore = peek_tls_record_size(input);
+    std::ignore = is_tls_reply(input);
+    SIGEDGE_CHECK(decode_preamble(encode_preamble(find_preamble(input).preamble)));
+    if (const auto offset = find_tls_verdict_offset(input); offset && *offset <= input.size())
+      check_round_trip(input.subspan(*offset), decode_verdict, encode_verdict);
+  };
+  return {"tls_framing", test_input, {hello, encode_tls_verdict({.retry_after = 1s})}};
 }
 
 FuzzTarget make_record_target() {
@@ -121,12 +169,15 @@ FuzzTarget make_record_target() {
 
 std::vector<FuzzTarget> make_protocol_targets() {
   FuzzTarget frames{"frames", test_frames};
-  FuzzTarget trunk{"trunk", test_trunk_message};
+  FuzzTarget trunk_messages{"trunk", test_trunk_message};
+  trunk_messages.seed_inputs.push_back(trunk::encode_settings({2, 1ms}));
   for (const Bytes& input : make_random_inputs()) {
     frames.seed_inputs.push_back(ValueGenerator(input).generate_frames(kMaxPlaintextSize));
-    trunk.seed_inputs.push_back(ValueGenerator(input).generate_trunk_message());
+    trunk_messages.seed_inputs.push_back(ValueGenerator(input).generate_trunk_message());
   }
-  return {make_datagram_target(), frames, trunk, make_cell_link_target(), make_handshake_target(),
+  return {make_datagram_target(),  frames,
+          trunk_messages,          make_cell_link_target(),
+          make_handshake_target(), make_tls_framing_target(),
           make_record_target()};
 }
 

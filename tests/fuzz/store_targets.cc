@@ -1,6 +1,7 @@
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
 #include "store/client/quorum_client.h"
+#include "store/replica/query.h"
 #include "store/replica/replica.h"
 #include "unit/store/memory_storage.h"
 
@@ -143,6 +144,16 @@ std::vector<FuzzTarget> make_store_targets() {
       {"store_request",
        [](ByteView input) {
          check_round_trip(input, store::decode_request, store::encode_request);
+         // Another cell's store can neither read records nor write those of a third cell.
+         if (const auto request = store::decode_guest_request(input, CellId{1})) {
+           const auto* copy = std::get_if<store::CopyRequest>(&request->body);
+           SIGEDGE_CHECK(copy != nullptr ||
+                         std::holds_alternative<store::StatusRequest>(request->body) ||
+                         std::holds_alternative<store::DigestRequest>(request->body));
+           for (const SealedRecord& record :
+                copy != nullptr ? copy->records : std::vector<SealedRecord>())
+             SIGEDGE_CHECK(store::get_record_home(record) == CellId{1});
+         }
        },
        make_store_requests()},
       {"store_reply",

@@ -15,8 +15,8 @@ void ValueGenerator::advance_time() { now_ += 1ms * (1 << generate_index(14)); }
 DatagramHeader ValueGenerator::learn_from_datagram(ByteView datagram) {
   DatagramHeader header = decode_datagram_header(datagram).value();
   PlaintextBuffer buffer;
-  std::optional<ByteView> plaintext;
-  for (std::uint64_t number = 0; !plaintext && number < kClientEpochCount; ++number) {
+  std::optional<ByteView> plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
+  for (std::uint64_t number = 1; !plaintext && number < kClientEpochCount; ++number) {
     header.client_epoch = ClientEpoch{number};
     plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
   }
@@ -59,6 +59,12 @@ RouteList ValueGenerator::generate_routes() {
   return routes;
 }
 
+HomeList ValueGenerator::generate_homes() {
+  HomeList homes(generate_index(4));
+  for (Home& home : homes) home = {generate_index(3), {make_address(generate_index(8))}};
+  return homes;
+}
+
 Bytes ValueGenerator::generate_message() {
   constexpr auto kSizes = std::to_array<std::size_t>(
       {0, 1, 100, kFragmentSize, kFragmentSize + 1, 3 * kFragmentSize, kMaxMessageSize + 1});
@@ -81,7 +87,9 @@ Bytes ValueGenerator::generate_datagram(const DatagramHeader& header, std::uint6
   ByteWriter writer(plaintext);
   if (header.direction == Direction::kDownlink) writer.write_u64(echo);
   writer.write_bytes(generate_frames(kMaxPlaintextSize - plaintext.size()));
-  DatagramSealer sealer(header.direction, header.sequence_number, header.client_epoch);
+  DatagramSealer sealer(
+      header.direction, header.sequence_number,
+      header.direction == Direction::kUplink ? header.client_epoch : ClientEpoch{});
   DatagramBuffer buffer;
   return copy_bytes(sealer.seal_datagram(derive_datagram_key(header), header.flow_id, header.epoch,
                                          plaintext, buffer));
@@ -92,32 +100,114 @@ Bytes ValueGenerator::generate_trunk_message() {
     TrunkMessageBuffer buffer;
     return copy_bytes(encode_trunk_message(message, buffer));
   };
-  switch (generate_index(10)) {
+  const ProxyId proxy_id{generate_index(8)};
+  switch (generate_index(28)) {
     case 0:
-      return encode(ProxyStatus{ProxyId{generate_index(32)}, generate_index(2), generate_index(4),
-                                generate_cluster_time(), generate_bool() ? "a" : "b"});
     case 1:
-      return encode(
-          GatewayStatus{generate_number(), generate_cluster_time(), generate_cluster_time()});
+      return encode(ProxyStatus{
+          .proxy_id = proxy_id,
+          .worker_index = generate_index(2),
+          .worker_count = generate_index(4),
+          .cluster_time = generate_cluster_time(),
+          .zone = generate_bool() ? "a" : "b",
+          .cluster = {generate_index(8), generate_index(4), generate_duration(), generate_index(4)},
+          .is_busy = generate_bool(),
+          .capacity = generate_capacity(),
+          .epoch = shorten_epoch(generate_epoch()),
+          .fences = std::vector<GatewayFence>(
+              generate_index(2),
+              {generate_gateway_id(), generate_cluster_time(), generate_cluster_time()})});
     case 2:
-      return encode(PresenceQuery{generate_endpoint(), generate_index(4)});
     case 3:
-      return encode(PresenceReport{generate_endpoint(), generate_index(4), generate_bool()});
+      return encode(GatewayStatus{generate_number(),
+                                  generate_cluster_time(),
+                                  generate_cluster_time(),
+                                  {generate_index(3), generate_index(2), generate_index(3)},
+                                  generate_bool() ? "a" : "b",
+                                  {CoreNodeId{generate_index(3)}},
+                                  generate_index(4)});
     case 4:
-      return encode(DivertedFrame{{.endpoint = generate_endpoint(),
-                                   .identity = "phone",
-                                   .frame = generate_frames(kMaxPlaintextSize),
-                                   .is_first_transmission = generate_bool()}});
+      return encode(PresenceQuery{generate_endpoint(), generate_index(4)});
     case 5:
       return encode(
-          DetouredFrame{{}, {generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)}});
+          PresenceReport{.endpoint = generate_endpoint(),
+                         .query_number = generate_index(4),
+                         .is_present = generate_bool(),
+                         .holder = generate_bool() ? std::optional(proxy_id) : std::nullopt});
+    case 6:
+      return encode(DivertedFrame{generate_relayed_frame(generate_frames(kMaxPlaintextSize))});
+    case 7:
+      return encode(DetouredFrame{{generate_gateway_id(), CoreNodeId{generate_index(3)}},
+                                  generate_relayed_frame(generate_frames(kMaxPlaintextSize))});
+    case 8:
+      return encode(ReturnedFrame{generate_relayed_frame(generate_frames(kMaxPlaintextSize))});
+    case 9:
+      return encode(ProxyReport{generate_bool(), {proxy_id}});
+    case 10:
+      return encode(CapacityReport{{{proxy_id, generate_capacity()}}});
+    case 11:
+      return encode(DetourReport{{{generate_gateway_id(), CoreNodeId{generate_index(3)}}}});
+    case 12:
+      return encode(DelayProbe{static_cast<std::uint32_t>(generate_number()), generate_duration(),
+                               generate_bool(), generate_duration()});
+    case 13:
+      return encode(
+          Ping{now_ + 1s - generate_duration(), generate_duration(), generate_duration()});
+    case 14:
+      return encode(generate_admission_level());
+    case 15:
+      return encode(DemotionReport{{{generate_gateway_id(), generate_bool()}}});
+    case 16:
+      return encode(LocationNotice{generate_endpoint(), proxy_id, generate_cluster_time()});
+    case 17:
+      return encode(GatewayTime{generate_index(3), generate_cluster_time()});
+    case 18:
+      return encode(PathWatch{generate_endpoint(), generate_cluster_time()});
     default:
-      return encode(RelayedFrame{generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)});
+      return encode(generate_relayed_frame(generate_frames(kMaxPlaintextSize)));
   }
 }
 
+GatewayId ValueGenerator::generate_gateway_id() {
+  return generate_index(4) == 3 ? GatewayId{} : make_gateway_id(generate_index(3));
+}
+
+AdmissionLevel ValueGenerator::generate_admission_level() {
+  AdmissionLevel level{.queue_delay = generate_duration()};
+  for (std::uint16_t& fraction : level.fractions)
+    fraction = static_cast<std::uint16_t>(~generate_number());
+  return level;
+}
+
+RouteCapacity ValueGenerator::generate_capacity() {
+  if (generate_bool()) return {};
+  return {static_cast<std::uint16_t>(generate_number()),
+          reader_.read_u8(),
+          static_cast<std::int8_t>(reader_.read_u8()),
+          static_cast<std::uint16_t>(generate_number()),
+          generate_bool(),
+          generate_bool()};
+}
+
+RelayedFrame ValueGenerator::generate_relayed_frame(ByteView frames) {
+  RelayedFrame relayed{.endpoint = generate_endpoint(),
+                       .identity = "phone",
+                       .frame = frames,
+                       .is_first_transmission = generate_bool(),
+                       .priority = MessagePriority{generate_index(3)}};
+  if (generate_index(4) == 3) {
+    relayed.return_request = {now_ - generate_duration(),
+                              generate_gateway_id(),
+                              generate_index(4),
+                              relayed.priority,
+                              {generate_index(3)}};
+  }
+  if (generate_index(4) == 3) relayed.guest_home = CellId{generate_index(3)};
+  return relayed;
+}
+
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(ProxyAddressFrame::kType + 2)) {
+  switch (generate_index(OtherCellFrame::kType + 1)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -150,10 +240,13 @@ Frame ValueGenerator::generate_frame() {
     case PhoneStatusFrame::kType:
       return PhoneStatusFrame{static_cast<ProxyTag>(generate_index(8)), generate_bool()};
     case GatewayOfferFrame::kType:
-      return GatewayOfferFrame{generate_bool(), {GatewayId{generate_index(3)}}};
+      return GatewayOfferFrame{generate_bool(), {generate_gateway_id(), generate_gateway_id()}};
     case GatewayNameFrame::kType:
-      return GatewayNameFrame{GatewayId{generate_index(3)},
-                              static_cast<std::uint8_t>(generate_index(4)), generate_bool()};
+      return GatewayNameFrame{generate_gateway_id(),
+                              generate_index(4),
+                              generate_bool(),
+                              MessagePriority{generate_index(3)},
+                              {generate_index(3)}};
     case RefusalFrame::kType:
       return RefusalFrame{generate_index(4)};
     case RenewFrame::kType:
@@ -166,7 +259,17 @@ Frame ValueGenerator::generate_frame() {
     case RoutePlanFrame::kType:
       return RoutePlanFrame{static_cast<std::uint8_t>(generate_index(10)),
                             generate_bool(),
-                            {ProxyId{generate_index(8)}}};
+                            {ProxyId{generate_index(8)}},
+                            generate_bool(),
+                            generate_bool()};
+    case OverloadFrame::kType:
+      return OverloadFrame{generate_admission_level(), generate_bool()};
+    case SequenceFloorFrame::kType:
+      return SequenceFloorFrame{static_cast<std::uint32_t>(generate_number())};
+    case AddressTokenFrame::kType:
+      return AddressTokenFrame{generate_number()};
+    case OtherCellFrame::kType:
+      return OtherCellFrame{generate_bool(), {make_address(generate_index(8))}};
     default:
       return generate_fragment();
   }

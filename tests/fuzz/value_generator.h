@@ -33,6 +33,7 @@ class ValueGenerator {
   Epoch generate_epoch() { return {{generate_index(4)}}; }
   EndpointId generate_endpoint();
   RouteList generate_routes();
+  HomeList generate_homes();
   Bytes generate_message();
   // Returns encoded frames of at most `max_size` bytes, which may be malformed.
   Bytes generate_frames(std::size_t max_size);
@@ -43,6 +44,11 @@ class ValueGenerator {
  private:
   Frame generate_frame();
   FragmentFrame generate_fragment();
+  Duration generate_duration() { return 1ms * (1 << generate_index(20)) - 1ms; }
+  GatewayId generate_gateway_id();
+  AdmissionLevel generate_admission_level();
+  RouteCapacity generate_capacity();
+  RelayedFrame generate_relayed_frame(ByteView frames);
 
   ByteReader reader_;
   MonotonicTime now_ = kStartTime;

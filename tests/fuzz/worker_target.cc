@@ -2,6 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/hostile_trunks.h"
+#include "protocol/wire/address_token.h"
 #include "proxy/worker/worker.h"
 
 namespace sigedge::fuzz {
@@ -66,6 +67,9 @@ class WorkerHarness final : proxy::WorkerOutput {
         ClientEpoch{generator_.generate_index(3 * kClientEpochCount - 1) / 3U}};
     const proxy::PhonePath source{make_address(generator_.generate_index(2)),
                                   generator_.generate_transport()};
+    if (generator_.generate_index(4) == 3)
+      generator_.learn_number(
+          make_address_token(*get_key_ring(), header.flow_id, source.address.ip));
     worker_->handle_datagram(now, source, generator_.generate_datagram(header));
   }
 
