@@ -4,6 +4,7 @@
 #include "cluster/operations/exclusion.h"
 #include "cluster/plan/cell_files.h"
 #include "cluster/plan/certificates.h"
+#include "cluster/plan/config_edits.h"
 #include "cluster/plan/firewall_rules.h"
 #include "cluster/plan/plan_file.h"
 #include "service/directory_lock.h"
@@ -25,6 +26,22 @@ Result<> check_export_directory(const Plan& plan, std::string_view host_name,
     }
   }
   return {};
+}
+
+// Returns the public files that an operator has put into the plan, and named in the file of `node`.
+Result<std::set<fs::path>> list_operator_files(const Plan& plan, const Node& node) {
+  std::set<fs::path> paths;
+  for (const char* key : {"token.jwks_file", "tls.phone_crl", "core.tls.authority"}) {
+    const Result<std::string> value = read_config_string(plan, node, key, "");
+    if (!value) return value.error();
+    const fs::path path = (plan.get_config_path(node).parent_path() / *value).lexically_normal();
+    const fs::path relative_path = path.lexically_relative(plan.directory);
+    if (fs::path(*value).is_relative() && fs::is_regular_file(path) &&
+        !relative_path.string().starts_with("../")) {
+      paths.insert(path);
+    }
+  }
+  return paths;
 }
 
 }  // namespace
@@ -50,7 +67,12 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
     if (excluded_names->contains(node->name) || plan.is_cell_removed(node->cell_id)) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
-    if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));
+    if (node->role != Role::kControl) {
+      paths.insert(plan.get_config_path(*node));
+      Result<std::set<fs::path>> operator_paths = list_operator_files(plan, *node);
+      if (!operator_paths) return operator_paths.error();
+      paths.merge(*operator_paths);
+    }
     if (const fs::path path = plan.get_credential_path(kNodeRevocationListFileName);
         node->role == Role::kControl && fs::exists(path)) {
       paths.insert(path);

@@ -114,6 +114,22 @@ def test_export_refuses_the_directory_of_another_host(plan_path, tmp_path):
     assert "is a key of host a" in run_sigedge(*command, "b", expected_status=1).stderr
 
 
+def test_export_has_the_public_files_that_a_node_names_in_the_plan(plan_path, tmp_path):
+    for index, path in enumerate(("../credentials/phones.crl", "../../outside.crl", "absent.crl")):
+        config_path = plan_path / f"config/proxy-{index}.toml"
+        text = config_path.read_text().replace("[tls]", f'[tls]\nphone_crl = "{path}"')
+        config_path.write_text(text + '[token]\njwks_file = "jwks.json"\n')
+    export_path = tmp_path / "exports/a"
+    (tmp_path / "outside.crl").touch()
+    names = ("config/jwks.json", "credentials/phones.crl")
+    for content in ("first", "updated"):
+        for name in names:
+            (plan_path / name).write_text(content)
+        run_sigedge("cluster", "export", "--dir", plan_path, "--host", "a", "--out", export_path)
+        assert [(export_path / name).read_text() for name in names] == [content, content]
+    assert list(export_path.parent.iterdir()) == [export_path]
+
+
 @pytest.mark.parametrize("arguments", [("exec", "control:0"), ("up", "--timeout-s", 1)])
 def test_etcd_member_does_not_start_with_a_readable_key(plan_path, arguments):
     (plan_path / "credentials/control-0.key").chmod(0o644)
