@@ -2,7 +2,7 @@
 
 **Problem.** An endpoint has one fixed worker in each gateway, because workers suppress duplicates separately (0067). With one gateway, a proxy
 without that worker's trunk dropped the endpoint's fragments, but still answered its keepalives. The phone kept that proxy as its first
-route, and every message cost a timeout. In `tests/integration/proxy/test_trunk_loss.py` it had not left after 60 s.
+route, and every message cost a timeout. In `tests/integration/proxy/test_trunks.py` it had not left after 60 s.
 
 | Option | Verdict |
 |---|---|

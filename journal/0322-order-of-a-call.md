@@ -32,7 +32,7 @@ while the call moves, and responses, which follow their request's connection.
 ## Many identities
 
 Each identity's window refills by 20 requests of 4 KiB a second whether or not the core reads. A hundred identities may
-therefore put 8 MB/s on the common connections. In `tests/integration/gateway/test_slow_core.py` they offer about 3 MB/s to a core
+therefore put 8 MB/s on the common connections. In `tests/integration/gateway/test_core_overload.py` they offer about 3 MB/s to a core
 that reads at most 0.8 MB/s, while an ordinary phone sends 100 requests at up to 5 a second. Its missing requests and its
 slowest one, in one run each on a shared machine:
 

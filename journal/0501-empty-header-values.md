@@ -25,4 +25,4 @@ not write there itself.
 
 **Cost.** One more parse of each forwarded message; its CPU time was not measured. A peer that sends an empty From or Call-ID now gets 400.
 
-**Tests.** `EditedMessageTest`, both cases of which fail without the fix, and `test_empty_headers.py`. The tester's three scripts pass.
+**Tests.** `EditedMessageTest`, both cases of which fail without the fix, and `test_sip_messages.py`. The tester's three scripts pass.

@@ -54,7 +54,7 @@ An identity that is revoked as a whole still gets 430 at once.
 **What remained.** Such a device gets no push, and loses its binding if a request arrives while it has no flow, until its phone registers. Without a flow, nothing
 tells it from the revoked device. Only a REGISTER at every client's start could replace the Path earlier, and an app's library does not know its Contact.
 
-**Tests.** `test_agent_that_restarts_with_a_new_certificate_keeps_its_binding` was an expected failure. `test_revoked_paths.py` uses the shipped core.
+**Tests.** `test_agent_that_restarts_with_a_new_certificate_keeps_its_binding` was an expected failure. `test_kamailio_revocation.py` uses the shipped core.
 `RefusesOnlyTheBindingsOfRevokedDevices` had required 430 from the routing rules alone, and now checks the response to each outcome of the send.
 
 A tester (a model) then found that the revoked binding got *refresh* pushes: the core's OPTIONS was now answered by the valid flow, without the reason. The gateway adds

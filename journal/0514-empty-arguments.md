@@ -11,4 +11,4 @@ command, including those added later, and exits with status 2. Configuration fil
 
 Cost: a script that passed an empty value to get the default must omit the option.
 
-Test: `test_empty_arguments.py`.
+Test: `test_command_line.py`.

@@ -47,10 +47,10 @@ the BYE. Its receiver answers a second one with 481. REGISTER and OPTIONS are al
 A tester found that the header at first counted against two limits: 1,024 headers at the gateway, and 65,536 bytes in the Python client. It no longer does. The same tester saw another node's 481 for the copy of a CANCEL whose own node was cut off. A gateway now drops that.
 
 Another tester's idle gateway drained for 33 s. With a UDP core, one worker gets all responses, so the others' requests stayed unanswered in their records. It now tells the request's worker, at the cost of a
-second parse and a task for each such response (`test_idle_drain.py`).
+second parse and a task for each such response (`test_gateway.py`).
 
 ## Tests
 
-`request_node_test.cc` has the end of a cut, a detour, a removed node, a drain, the copies of congestion, and the remaining case as an expected failure. `test_double_execution.py` runs agent, C library
+`request_node_test.cc` has the end of a cut, a detour, a removed node, a drain, the copies of congestion, and the remaining case as an expected failure. `test_gateway_failover.py` runs agent, C library
 and Python client; its first two cases were expected failures before. Its BYE case required a scripted node that resumes not to read its socket, which no gateway can bring about. `test_kamailio_pauses.py`
 replaces it, as an expected failure. Fix 33559ee (0402) has `DropsDetourThatReturnsToWorkerWithStalledCopy`.

@@ -32,4 +32,4 @@ A tester (a model) cut one zone off while phones reached both sides. Its node de
 of 36 retries on another node got 482, because the phone still had the first INVITE.
 
 Refusing at once was tried and undone. The last living node then answered a call for a reachable phone with 503: the node sees the same in both cases until a phone responds. Remembering one unanswered call would let a
-dead phone do the same. The phone would have to send its responses to the gateway that delivered the request. `test_kamailio_minority.py` is an expected failure.
+dead phone do the same. The phone would have to send its responses to the gateway that delivered the request. `test_kamailio_partitions.py` is an expected failure.

@@ -12,4 +12,4 @@ or delay and resets the backoff, as in C.
 
 **Cost.** The monitor's two descriptors are opened earlier.
 
-**Tests.** The first two of `test_offline_start.py`. They wait for seven failures, after which the backoff exceeds 12 s, and require a handshake before that.
+**Tests.** The first two of `test_reconnection.py`. They wait for seven failures, after which the backoff exceeds 12 s, and require a handshake before that.

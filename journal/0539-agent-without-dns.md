@@ -11,4 +11,4 @@ background. `sigedge_open` still fails, as documented.
 
 **Cost.** A misspelled name now shows in the log and in `/ready`, and not in the exit status.
 
-**Test.** `test_offline_start.py::test_agent_waits_until_its_proxy_name_resolves` fails on 0.3.0.
+**Test.** `test_reconnection.py::test_agent_waits_until_its_proxy_name_resolves` fails on 0.3.0.

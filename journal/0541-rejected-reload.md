@@ -24,4 +24,4 @@ A lead from a tester's reading. Loading the configuration resolves names, so a s
 Cost: one invalid file also holds back the valid ones, and a gateway's new keys wait for DNS. An agent needs a
 restart to change its identity.
 
-Tests: `test_rejected_reload.py` and `test_gateway_answers_while_its_reload_waits_for_dns`.
+Tests: `test_reload.py` and `test_gateway_answers_while_its_reload_waits_for_dns`.

@@ -34,7 +34,7 @@ restarted one, whose disk may have been replaced by an old copy. No store can te
 Only the main loop had to run for systemd's notification. It now also posts a task to each worker, and to a proxy's handshake thread, and notifies only if all have run
 the previous one. Threads that wait for a disk or for DNS are left out: a restart does not help them, and would interrupt what the node still serves.
 
-**Test.** `test_watchdog.py`, for four kinds of thread.
+**Test.** `test_systemd.py`, for four kinds of thread.
 
 ## Disks of two 0.1.0 clusters with equal names and addresses (0210)
 

@@ -13,4 +13,4 @@ alone cannot. Every other node must first get something that the old certificate
 
 Rotating the node authority, as the manual says, remains the only remedy.
 
-`test_unrecorded_certificates.py` shows the hole, as an expected failure.
+`test_node_exclusion.py` shows the hole, as an expected failure.

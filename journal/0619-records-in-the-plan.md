@@ -13,4 +13,4 @@ A tester (a model) found the first two, and suspected the third from reading.
 
 Cost: `flow show` of a restored identity asks the stores for the time.
 
-Test: `test_plan_records.py`.
+Test: `test_revocation_merging.py`.

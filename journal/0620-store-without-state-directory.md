@@ -31,7 +31,7 @@ and `StoreWithoutExclusionsNeitherReturnsNorStoresRecords`.
 ## Failed attempt at the limit
 
 We then built the rejected rule, so that every starting store waits. Two restarted stores stayed unready while etcd and the third zone were down, which failed four tests of
-`test_restart_without_etcd.py`, and would end takeovers and handshakes in that outage. The limit's test still failed, because a waiting store accepts connections. The change was undone.
+`test_etcd_outage.py`, and would end takeovers and handshakes in that outage. The limit's test still failed, because a waiting store accepts connections. The change was undone.
 
 No rule can have both. A store that restarts without etcd and peers has the same files whether or not an exclusion happened while it was stopped, and the excluded node does not tell
 it. If it serves that node in one history, it does so in the other.

@@ -9,4 +9,4 @@ command now also accepts that marker, once the admin port no longer answers. Wit
 Cost: a process that hangs between its marker and its exit counts as drained. A container that stopped before the command,
 or could not write its marker, needs `--lost`.
 
-Tests: `test_drain_exit.py`.
+Tests: `test_add_and_drain.py`.

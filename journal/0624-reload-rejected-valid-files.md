@@ -9,4 +9,4 @@ instead of a file. Each kept a gateway from loading a new key ring.
 
 Cost: on a host with such a clock, a changed intermediate certificate under an unchanged leaf is not checked.
 
-Tests: `test_degraded_reload.py`.
+Tests: `test_reload.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** The list has the file. It cost nothing.
 
-**Test.** `test_portable_build.py` builds the project for the host, without optimization, in CI.
+**Test.** `test_portable_client.py` builds the project for the host, without optimization, in CI.

@@ -13,4 +13,4 @@ nothing: such a target needs no Route. It does not apply to a Path. A refresh al
 **Cost.** One HMAC for each refresh, and one new subscription after a removal. A subscription that was not refreshed between `activate` and `remove`, or whose Contact has no token, still
 misses NOTIFYs until its next refresh.
 
-**Test.** `test_subscription_key_removal.py`.
+**Test.** `test_sip_dialogs.py`.

@@ -2,7 +2,7 @@
 
 This entry is **model-reviewed**: a model that wrote no product code read every edit to an existing test, harness and checker from 599be4f to **7ad3b8d**, and no person has.
 It read the diffs, and did not run these tests. Files that are new since 599be4f were read only where they replace old code.
-That model wrote the simulator's `--strict` ([0558](0558-loosened-tests.md)) and the mark in `test_slow_core.py` ([0551](0551-gateway-overload.md)), and it updated two mutations ([0681](0681-two-mutations-did-not-apply.md)), so this review does not cover those.
+That model wrote the simulator's `--strict` ([0558](0558-loosened-tests.md)) and the mark in `test_core_overload.py` ([0551](0551-gateway-overload.md)), and it updated two mutations ([0681](0681-two-mutations-did-not-apply.md)), so this review does not cover those.
 
 ## Replaced, because the old test required a bug
 

@@ -12,7 +12,7 @@ the return paths of all senders on its IP address. The network's start now waits
 **The wrong counter.** `test_provisional_response_avoids_the_paused_gateway_of_its_invite` found its INVITE's gateway by `sigedge_sip_deliveries_total`, which grew on both gateways in 2 of 4 runs.
 It now uses the count of uplink messages, which grows before the message leaves, and passed 28 of 28.
 
-**A compiler beside a deadline.** `test_cpu_limit_holds_and_time_series_has_node_counters` was invalid once, because its generator lagged by 3 s while `test_portable_build.py` compiled on the same
+**A compiler beside a deadline.** `test_cpu_limit_holds_and_time_series_has_node_counters` was invalid once, because its generator lagged by 3 s while `test_portable_client.py` compiled on the same
 CPUs. That build now runs two jobs at the lowest priority. The test was invalid once more, beside another build. Its flood of 40,000 datagrams/s needs an idle core, so it is now marked `slow`, with unchanged limits.
 
 **A worker's thread.** The child of `test_child_process_reuses_no_sequence_number` failed without any output, and 3,000 further children passed. Later, all five tests that fork failed in one worker.

@@ -7,4 +7,4 @@
 
 **Cost.** Without DNS, the command fails although the node has reloaded. `sigedge_last_reload_successful` tells the two apart.
 
-**Test.** `test_degraded_reload.py` now reloads with the unit's commands, and failed before.
+**Test.** `test_reload.py` now reloads with the unit's commands, and failed before.

@@ -17,7 +17,7 @@ The rule is that a wrong test may be replaced only by one as strict.
 | P2's checks exempt a proxy scan | Accepted once `proxy_search_test.cc` bounded those connections |
 | The audit judges a loss notice by the next fragment | Accepted: stricter within transactions, and a mutation shows that it can fail |
 | `sigedge-load` publishes a kill earlier | Accepted: the fault's interval is unchanged |
-| `test_double_execution.py` waits for the acknowledgement | Narrower than before. The other case is an expected failure in `request_node_test.cc`. |
+| `test_gateway_failover.py` waits for the acknowledgement | Narrower than before. The other case is an expected failure in `request_node_test.cc`. |
 | The tests of a call's order and of a shared endpoint pass | Each fix left a part open. Both now have an expected failure and a known issue. |
 | The paused node's second BYE is an expected failure again | Accepted: its fix lost BYEs and was withdrawn, and the known issue is back |
 | The forked MESSAGE, foreign disk and sole gateway's CANCEL have rewritten tests | Accepted: each fails on 5bdbbd0 |

@@ -8,7 +8,7 @@
 
 **Fix.** The script has fewer of them: plain `return` for true, format strings for concatenations, and one iterator over bindings. It also has 8 format buffers of 66 kB instead of 12.
 
-**Test.** `test_kamailio_memory.py` starts a node with the defaults, and requires 600 kB of free memory. The script is close to that limit, so more logic will need `-M`.
+**Test.** `test_host_limits.py` starts a node with the defaults, and requires 600 kB of free memory. The script is close to that limit, so more logic will need `-M`.
 
 **Again.** The fixes of 0842 and 0910 added about 70 kB, and a node without `-xtlsf` no longer started. Most of the 600 kB are fragments, left by the arguments of functions: larger format buffers showed that only 37 kB were
 usable with the default allocator, and 1 MB with the shipped one. `kamailio.cfg` now has 6 buffers. By reading, no statement needs more than four at once.

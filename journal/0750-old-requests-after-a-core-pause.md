@@ -29,4 +29,4 @@ that test is an expected failure. A phone's filter absorbs the copy; a server ge
 **Cost.** After a long pause, a node returns 6 s later. A forward step of its clock counts as a pause. A client has up to 16 KiB
 more state (Python: about 60).
 
-**Tests.** `test_kamailio_pauses.py`, the BYE case of `test_downlink_deadlines.py`, and a case in each client's filter tests.
+**Tests.** `test_kamailio_pauses.py`, the BYE case of `test_gateway_failover.py`, and a case in each client's filter tests.

@@ -8,4 +8,4 @@
 
 **Cost.** A re-INVITE no longer outlasts a radio gap of 6 to 10 s. It gets 480, and the call continues.
 
-**Test.** The first case of `test_downlink_deadlines.py`, an expected failure before.
+**Test.** The first case of `test_gateway_failover.py`, an expected failure before.

@@ -8,4 +8,4 @@ restart, all 6 of that node.
 **Fix.** A node answers such an INVITE with 487 for 32 s. So does a gateway with a repetition, if the core has answered the CANCEL but not the INVITE. It does not while the CANCEL is unanswered:
 the core may then have the call, and the callee may have accepted it.
 
-**Test.** `test_invite_after_cancel.py`.
+**Test.** `test_call_endings.py`.

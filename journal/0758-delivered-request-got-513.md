@@ -8,4 +8,4 @@
 
 **Cost.** With a core that has no TCP, such a request times out, unless `core.max_message_size` is 65507. Every gateway then answers 513.
 
-**Test.** `test_large_request_for_udp_core.py`.
+**Test.** `test_core_connections.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It also counts those that it opens on demand, in one counter for all nodes. A needless copy is a retransmission at the same node.
 
-**Test.** The second case of `test_large_request_for_udp_core.py`.
+**Test.** The second case of `test_core_connections.py`.

@@ -16,4 +16,4 @@ remembers each INVITE until a phone responds, and reports it as cancelled once t
 **What remains.** It needs a new client and the new Kamailio configuration. If the caller's CANCEL never reaches the core, the callee rings until the core's own timeout of 60 s.
 We have no script of the tester's (a model's) 8 lost uplink CANCELs, and did not reproduce them.
 
-**Tests.** `test_lost_cancel.py` pauses the callee's agent for 75 s, and fails without the fix. `test_callee_stops_ringing_when_its_core_node_has_cancelled_the_branch` covers each client.
+**Tests.** `test_call_endings.py` pauses the callee's agent for 75 s, and fails without the fix. `test_callee_stops_ringing_when_its_core_node_has_cancelled_the_branch` covers each client.

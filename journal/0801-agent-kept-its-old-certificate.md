@@ -10,4 +10,4 @@
 
 **Cost.** One handshake and one renewal of the bindings for each new certificate.
 
-**Test.** Both cases of `test_agent_reload.py` failed before.
+**Test.** Both cases of `test_reload.py` failed before.

@@ -11,7 +11,7 @@ The rule is that a wrong test may be replaced only by one as strict. No checker,
 | `test_peer_that_lacks_a_logout_relays_no_message_to_the_phone` is unmarked | **Repaired.** Any response passed; now only 404 does. The case that stays open got an expected failure. |
 | `test_seed_meets_its_bounds` | **Repaired.** Fixed seeds kept a non-strict mark, and could not fail. Only the three open ones have it now. |
 | The empty budget's challenge and the TCP fallback left `known_misses_test.cc` | Accepted once each remaining case had an expected failure |
-| Two tests in `test_revoked_paths.py` revoke before the restart | Accepted: only that order still leaves a revoked Path. The other order is tested for its push, but no longer for ringing. |
+| Two tests in `test_kamailio_revocation.py` revoke before the restart | Accepted: only that order still leaves a revoked Path. The other order is tested for its push, but no longer for ringing. |
 | `test_store_that_starts_with_a_permanent_read_error_rebuilds` | Accepted: the same 90 s, without restarts. It no longer runs the manual procedure, which only its failing branch did. |
 | The revocation with empty stores | Stricter: the proxy must wait, and then deny. A restored plan is a new expected failure. |
 | `test_plan_from_before_the_first_start_publishes_no_map` | Stricter, but `slow`. Stores on other machines remain an expected failure. |
@@ -21,7 +21,7 @@ The rule is that a wrong test may be replaced only by one as strict. No checker,
 | `LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall` | Accepted: its control moved to the cases that hide 482 |
 | `CancelOfMovedEmergencyCall…` expects the CANCEL after the cut | Weaker than the expected failure that it replaced, which required it directly behind the INVITE. Accepted: it requires delivery within 2 s, and the manual states that the carrier can ring until then. |
 | `test_call_of_a_peer_that_has_just_resumed_is_not_reported_as_lost` waits 4 s | Accepted: the wait precedes the fault, and no bound changed |
-| `test_slow_core.py`'s `[3000-200]`, and the two foreign disks | One was marked and then unmarked, the other the reverse. Their limits are unchanged. |
+| `test_core_overload.py`'s `[3000-200]`, and the two foreign disks | One was marked and then unmarked, the other the reverse. Their limits are unchanged. |
 | Unmarked: the restarting proxy's drain, the undone rotation, the killed revocation, the library's rejection, both order tests, the silent peer, two renewals, the new certificate's push, and both `CorrectedTimeSurvives…` | As strict or stricter |
 | `add_flows`, `FakeCluster`, `RandomFaultTest`, `KamailioNetwork`, and the minority's, relay's, worker's and store's fixtures | Accepted: no expectation or seed changed |
 

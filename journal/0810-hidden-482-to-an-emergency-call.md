@@ -23,4 +23,4 @@ The second INVITE came from [0812](0812-emergency-call-waited-for-its-repetition
 
 **Cost,** by reading. If a gateway that alone cannot reach a node uses another, and is lost before the phone has its acknowledgement, the next gateway uses the first node and passes the 482.
 
-**Tests.** `EmergencyLoopTest` in `uncertain_delivery_test.cc`, and `test_emergency_loop.py`.
+**Tests.** `EmergencyLoopTest` in `uncertain_delivery_test.cc`, and `test_kamailio_routing.py`.

@@ -11,4 +11,4 @@ The first version lacked that exception, and `DropsDetourThatReturnsToWorkerWith
 
 **What remains.** The copy is lost if its gateway fails with the node, after acknowledging the ACK to the phone. We did not run that case.
 
-**Tests.** `test_ack_failover.py`, and the two `Ack` cases of `uncertain_delivery_test.cc`.
+**Tests.** `test_kamailio_pauses.py`, and the two `Ack` cases of `uncertain_delivery_test.cc`.

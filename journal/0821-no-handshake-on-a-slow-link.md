@@ -11,4 +11,4 @@ Another tester showed that a dead flow measures nothing, and so never reconnecte
 
 **Cost.** From the fourth attempt, a silent address takes 2 s longer. The limit is now a round trip of 2.5 s.
 
-**Tests.** `HandshakeCompletesWithARoundTripOfTwoSeconds`, seen to fail first, and `test_slow_handshake.py`.
+**Tests.** `HandshakeCompletesWithARoundTripOfTwoSeconds`, seen to fail first, and `test_handshakes.py`.

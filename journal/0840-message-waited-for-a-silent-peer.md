@@ -8,4 +8,4 @@
 
 **Cost.** One more round trip when only a peer has the binding. Nodes of 0.3.0 would relay a query, so they still get the request.
 
-**Tests.** `test_kamailio_silent_peer.py` was an expected failure. `test_message_reaches_a_binding_that_only_a_peer_has` covers the second step.
+**Tests.** `test_kamailio_pauses.py` was an expected failure. `test_message_reaches_a_binding_that_only_a_peer_has` covers the second step.

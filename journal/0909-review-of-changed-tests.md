@@ -8,7 +8,7 @@ The rule is that a wrong test may be replaced only by one as strict, and that an
 | Change | Verdict |
 |---|---|
 | The network audit ends as an expected failure if only final CLOSEs and first answers exceed P8 | **Repaired.** It set aside any number of final CLOSEs; now one for each proxy. P8 allows the first answer on a new route or TCP connection. It does not allow the CLOSEs, and does not clearly allow an answer after a return to UDP. So such an audit shows an open bug, and never passes. |
-| Two non-strict marks in `test_slow_core.py` | **Repaired.** They hid any delay and any run of adjacent reversals, even on idle CPUs. Now they need saturation, which means that the test's thread waited for a CPU for a tenth of the time, and cover only one swapped pair. That share was 0.01 to 0.06 on idle CPUs. On one shared CPU it was 0.40, but 0.05 in the order test, which can therefore still fail there. |
+| Two non-strict marks in `test_core_overload.py` | **Repaired.** They hid any delay and any run of adjacent reversals, even on idle CPUs. Now they need saturation, which means that the test's thread waited for a CPU for a tenth of the time, and cover only one swapped pair. That share was 0.01 to 0.06 on idle CPUs. On one shared CPU it was 0.40, but 0.05 in the order test, which can therefore still fail there. |
 | The shrunken buffer's test | Accepted: the earlier case is unmarked, with the same limits. The new marked case depends on timing; its mark would also hide a timeout in its warm-up. |
 | Five revocation tests expect status 1 instead of 0 | Accepted as a cost (0930). Each also checks the message, and keeps its later assertions. It narrows what 0.3.0's manual implies: without etcd and one zone together, the command no longer succeeds. The phone is still cut off. |
 | The revocation's expected failure with one empty store became one with two | **Repaired.** The nodes still lose that revocation, now unconfirmed, so both cases are there. Their marks accepted any failed assertion, and now accept only an admitted phone. |

@@ -22,4 +22,4 @@ phones had registered when all should have. In a real run, the rate fell from 1,
 | 0.4.0 | 6,472 | 1,524; 2,534 ms | Not measured; all had been written to the core after 6 s |
 | Paced | 1,852 | 109; 155 ms | 16 s |
 
-The backlog of 0.4.0 stayed under 7 s at this size, so this run does not show its retransmissions. The scenario's calls are ordinary ones. `test_mass_registration.py` has the emergency call.
+The backlog of 0.4.0 stayed under 7 s at this size, so this run does not show its retransmissions. The scenario's calls are ordinary ones. `test_core_overload.py` has the emergency call.

@@ -21,5 +21,5 @@ three a second for each node and member. Commands cannot read a full etcd either
 **A silent watch** is the remaining way to answer without serving: it can stall in etcd, or lose its entry in a firewall, while requests succeed. One that is silent for 30 s is now replaced. Since [1141](1141-refreshed-registrations.md),
 a healthy watch is rarely silent for that long.
 
-**Test.** `test_etcd_faults.py` repeats the report for a full quota, a corruption alarm, enabled authentication and a lost quorum. Release 0.4.0 fails the first three.
+**Test.** `test_control_plane.py` repeats the report for a full quota, a corruption alarm, enabled authentication and a lost quorum. Release 0.4.0 fails the first three.
 The unit test that required a client to stay connected to a full etcd now requires the opposite.

@@ -32,7 +32,7 @@ Not built: a cap on the bytes in flight. The link's queue is shared with keepali
 
 | Test | Before | After |
 |---|---|---|
-| `test_trunk_loss.py`: 30 s at 1.2 times a link's rate with a queue of 3 s, then the gateway restarts | Fails | The trunk stays, and returns through the queue |
+| `test_trunks.py`: 30 s at 1.2 times a link's rate with a queue of 3 s, then the gateway restarts | Fails | The trunk stays, and returns through the queue |
 | `routes/small/deep-queues` with queues of 3 s, one run each: trunks closed for silence | 14 | 0 |
 | Messages lost; duplicated | 0; 10 | 0; 2 |
 | Slowest message | 3.6 s | 8.0 s |

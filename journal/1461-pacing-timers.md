@@ -22,4 +22,4 @@ Connections to the core have no periodic sample, and leave Reno for good after a
 | Trunks, at 40,000 messages/s: proxies' µs; median added delay | 28.5; 12 ms | 19.7; 4 ms |
 | The core's connections too, at 80,000: the gateway's µs | 23.1 to 24.8 | 14.2; 18.9 in a run with Reno as the host's default |
 
-With offload, or at the deployment's load, Reno made no measurable difference. `lossy-gateway`, `avoided-gateways` and `test_trunk_loss.py` pass with the trunks' change. No run has tested a host whose default is CUBIC.
+With offload, or at the deployment's load, Reno made no measurable difference. `lossy-gateway`, `avoided-gateways` and `test_trunks.py` pass with the trunks' change. No run has tested a host whose default is CUBIC.

@@ -11,10 +11,10 @@ import time
 
 import pytest
 
+from harness.node import restart_together
 from harness.preload import build_clock_prefix
 from harness.processes import run_command, run_sigedge
 from harness.waiting import wait_until
-from proxy.test_redundant_delivery import restart_together
 from revocation.test_revocation_lists import issue_phone
 from revocation.test_revocation_merging import copy_plan
 from store.test_store import wait_for_records

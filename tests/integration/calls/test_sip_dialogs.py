@@ -1,4 +1,4 @@
-"""Isolation, privacy and routing between scripted phones, with Kamailio as the core."""
+"""Isolation, privacy, routing and transfer of the dialogs between scripted phones."""
 
 import contextlib
 import dataclasses
@@ -6,14 +6,21 @@ import re
 
 import pytest
 
+from calls.test_registration_renewal import activate_new_key, change_keys
 from harness.call_setup import run_core
+from harness.kamailio_network import answer_call, start_call
+from harness.library_phone import LibraryPhone, open_tcp_core
 from harness.processes import SIGEDGE
 from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.sip_dialog import (
     ANONYMOUS_ADDRESS, establish_call, get_contact_uri, run_scripted_phone,
 )
 from harness.sip_message import SipMessage
-from harness.sip_socket import SipSocket
+from harness.sip_socket import SipSocket, complete_transaction
+
+UNKNOWN_PRIVACY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the 180 may have requested privacy"
+)
 
 
 @pytest.fixture(scope="module")
@@ -230,3 +237,50 @@ def test_agent_answers_options_for_its_own_address(start_phones):
     (phone,) = start_phones(1)
     request = phone.make_own_request("OPTIONS", f"sip:{phone.agent.address}")
     assert phone.request_response(request).status_code == 200
+
+
+def test_subscription_gets_notifications_until_a_refresh_tells_it_to_restart(start_cluster):
+    """A subscription can outlast the cluster key of its route set."""
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        request = phone.make_request("SUBSCRIBE", headers=["Contact: <sip:phone@device.invalid>"])
+        subscribe = complete_transaction(phone, core, request)
+        route = f"Route: {subscribe.get_value('Record-Route')}"
+
+        def make_refresh(cseq_number):
+            refresh = request.replace_text(">\r\nCall-ID", f">;tag=callee\r\n{route}\r\nCall-ID")
+            return refresh.replace_text("CSeq: 1", f"CSeq: {cseq_number}")
+
+        def send_notify(target):
+            notify = core.make_request("NOTIFY", target, [route])
+            core.send_message(notify.replace_text(">\r\nCall-ID", ">;tag=caller\r\nCall-ID"))
+            return notify
+
+        old_key_id = activate_new_key(cluster)
+        phone.set_credentials()  # Renews the flow.
+        new_target = get_contact_uri(complete_transaction(phone, core, make_refresh(2)))
+        change_keys(cluster, "remove", old_key_id)
+        complete_transaction(phone, core, phone.make_request())
+
+        assert core.receive_message(like=send_notify(get_contact_uri(subscribe))).status_code == 403
+        assert phone.receive_message(like=send_notify(new_target)).get_values("Route") == []
+        phone.send_message(make_refresh(3))
+        assert phone.receive_message(like=request).status_code == 481
+
+
+@pytest.mark.parametrize("is_ringing", [False, pytest.param(True, marks=UNKNOWN_PRIVACY)])
+def test_transfer_to_the_callees_address_names_its_dialog(start_phone, is_ringing):
+    """An attended transfer of a call whose callee's agent has restarted."""
+    caller, callee = start_phone(), start_phone()
+    invite, received_invite = start_call(caller, callee)
+    if is_ringing:
+        callee.agent.restart()
+        callee.close_connections()
+    answer = answer_call(caller, callee, invite, received_invite)
+    if not is_ringing:
+        callee.agent.restart()
+    to_tag, from_tag = (answer.get_value(name).partition("tag=")[2] for name in ("To", "From"))
+    expected = f"{answer.get_value('Call-ID')};to-tag={to_tag};from-tag={from_tag}"
+    transfer = caller.send_request("INVITE", callee.uri, [f"Replaces: {expected}"])
+    if (actual := callee.receive_request(transfer).get_value("Replaces")) != expected:
+        pytest.fail(f"Replaces is {actual!r}, expected {expected!r}")

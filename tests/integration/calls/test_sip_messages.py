@@ -1,5 +1,6 @@
 """What agent and gateway do to individual messages, seen by a scripted phone and core."""
 
+import base64
 import os
 import re
 import signal
@@ -11,7 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness.library_phone import LibraryPhone
+from harness.library_phone import LibraryPhone, open_tcp_core
 from harness.ports import Address
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
@@ -46,6 +47,8 @@ UNUSUAL_REQUESTS = {
 
 # SIGEDGE_SIP_SAMPLES names a directory of valid requests (*.dat), such as those of RFC 4475.
 SAMPLE_DIRECTORY = os.environ.get("SIGEDGE_SIP_SAMPLES")
+# The gateway decodes the suffix of this tag into the Call-ID.
+FORGED_TAG = ".edge." + base64.urlsafe_b64encode(b'P-Asserted-Identity:"').decode().rstrip("=")
 
 
 @pytest.fixture(scope="module")
@@ -68,6 +71,8 @@ def peers(request, shared_cluster, ports):
 
 
 only_udp = pytest.mark.parametrize("peers", ["udp"], indirect=True)
+
+
 only_tcp = pytest.mark.parametrize("peers", ["tcp"], indirect=True)
 
 
@@ -333,3 +338,39 @@ def test_agent_answers_keepalives(peers):
     assert peers.phone.receive_message().data == b"\1\1\0\x0c" + cookie_and_id + struct.pack(
         "!HHHHI", 0x20, 8, 1, peers.phone.address.port ^ 0x2112, host_number ^ 0x2112A442
     )
+
+
+@pytest.fixture(scope="module")
+def library_peers(start_module_cluster):
+    cluster = start_module_cluster()
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        yield phone, core
+
+
+def remove_value(message, name, following_lines=""):
+    line = dict(message.get_header_lines())[name.lower()]
+    return message.replace_text(line, f"{name}:{following_lines}")
+
+
+def test_empty_call_id_cannot_assert_another_identity(library_peers):
+    phone, core = library_peers
+    request = phone.make_request().replace_text(">\r\nCall-ID", f">;tag={FORGED_TAG}\r\nCall-ID")
+    phone.send_message(remove_value(request, "Call-ID", '\r\nk:"<sip:bob@sigedge.test>'))
+    assert phone.receive_message().start_line == "SIP/2.0 400 Empty Call-ID"
+
+    valid_request = phone.make_request()
+    phone.send_message(valid_request)
+    received_request = core.receive_message()
+    assert received_request.list_call_ids() == valid_request.list_call_ids()
+    core.send_message(received_request.make_response(), core.last_source)
+    assert phone.receive_message(like=valid_request).status_code == 200
+
+
+@pytest.mark.parametrize("name", ["Call-ID", "From", "To"])
+def test_request_of_the_core_with_an_empty_header_gets_400(library_peers, name):
+    phone, core = library_peers
+    path = complete_transaction(phone, core, phone.make_request("REGISTER")).get_value("Path")
+    request = core.make_request("MESSAGE", headers=[f"Route: {path}"])
+    core.send_message(remove_value(request, name))
+    assert core.receive_message().start_line == f"SIP/2.0 400 Empty {name}"
+    complete_transaction(core, phone, request)

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import re
+import subprocess
 import time
 
 import pytest
@@ -331,3 +332,12 @@ def test_java_client_repeats_lookups_while_ipv4_has_no_route(start_cluster):
         # The session's own next event follows its silence timeout of 60 s.
         wait_until(lambda: client.read_log().count("RESOLVE_NAMES") >= 3, "lookups recur", 30)
         assert client.read_log().count("RESOLVE_NAMES") <= time.monotonic() - start_time + 1
+
+
+def test_portable_library_links_into_a_program(tmp_path):
+    """src/client/portable has its own list of source files, which the main build does not check."""
+    source_directory = REPOSITORY_ROOT / "src/client/portable"
+    subprocess.run(["cmake", "-G", "Ninja", "-S", source_directory, "-B", tmp_path], check=True)
+    # The compilers must leave the CPUs to concurrent tests that have deadlines.
+    command = ["cmake", "--build", tmp_path, "--parallel", "2", "--target", "session_bridge"]
+    subprocess.run(["nice", "-n", "19", *command], check=True)

@@ -10,13 +10,14 @@ import pytest
 from harness.cluster import Cluster
 from harness.kamailio import DOMAIN, CoreNode
 from harness.kamailio_network import UserAgent, answer_call, end_call, start_call
-from harness.network_namespace import NetworkNamespace, configure_network, run_in_network_namespace
+from harness.network_namespace import (
+    NetworkNamespace, configure_network, replace_system_file, run_in_network_namespace,
+)
 from harness.ports import Address
 from harness.processes import ChildProcess, run_sigedge
 from harness.sip_socket import Peer
 from harness.takeover import count_handshakes
 from harness.waiting import wait_until
-from control.test_name_resolution import replace_system_file
 
 HOST_NAMES = "abc"
 CORE_ADDRESS = Address("10.9.0.1", 5060)

@@ -1,22 +1,14 @@
 """Nodes whose configuration has host names that DNS does not answer."""
 
-import re
 import select
 import signal
 import socket
 
-from harness.network_namespace import configure_network, run_in_network_namespace
+from harness.network_namespace import (
+    replace_system_file, run_in_network_namespace,
+)
+from harness.node import replace_setting
 from harness.waiting import wait_until
-
-
-def replace_system_file(directory, name, text):
-    (directory / name).write_text(text)
-    configure_network(f"mount --bind {directory / name} /etc/{name}")
-
-
-def replace_setting(node, key, value):
-    text = node.config_path.read_text()
-    node.config_path.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text))
 
 
 @run_in_network_namespace

@@ -7,10 +7,9 @@ import signal
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, back_up_plan
 from harness.processes import run_sigedge
 from harness.waiting import wait_until
-from control.test_stale_control_state import back_up_plan
 
 
 def test_node_does_not_start_with_a_key_ring_from_a_backup(start_cluster):

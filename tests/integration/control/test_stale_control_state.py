@@ -11,17 +11,12 @@ import time
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, back_up_plan
 from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
 from revocation.test_revocation_merging import revoke_without_etcd_and_a_zone
-
-
-def back_up_plan(cluster, directory):
-    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
-    return directory
 
 
 @pytest.mark.parametrize("uses_ipv6", [False, True])

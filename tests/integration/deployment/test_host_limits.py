@@ -11,7 +11,6 @@ from harness.kamailio import DOMAIN, CoreNode
 from harness.network_namespace import NetworkNamespace, enter_network_namespace
 from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_command, run_sigedge
 from harness.sip_socket import Peer, SipSocket
-from kamailio.test_kamailio_memory import MIN_FREE_BYTES
 
 STATEFUL_FIREWALL = """
 table inet host {{
@@ -24,6 +23,8 @@ table inet host {{
   }}
 }}
 """
+# Parsing and relaying a message of 65 kB takes several copies of it.
+MIN_FREE_BYTES = 600_000
 
 
 def test_packaged_sysctl_file_allows_the_backlog_of_a_proxy(start_cluster):
@@ -115,3 +116,14 @@ def test_status_of_many_silent_nodes_needs_no_raised_descriptor_limit(tmp_path):
     command = ("prlimit", "--nofile=512:", SIGEDGE, "status", "--dir", tmp_path)
     output = run_command(*command, expected_status=1).stdout
     assert "Too many open files" not in output and output.count("proxy:") == 250
+
+
+def test_script_fits_with_the_default_allocator_and_size(start_cluster, ports):
+    """The script of deploy/kamailio fits into the private memory that a process has by default."""
+    address = ports.allocate_address()
+    directory = start_cluster(core=str(address)).directory
+    (directory / "kamailio/core-0/systemd.conf").unlink()
+    with CoreNode(directory, 0, address) as core:
+        core.wait_until_ready()
+        sizes = re.findall(r"free: (\d+)", core.run_rpc("pkg.stats", "index", 1))
+        assert int(sizes[0]) >= MIN_FREE_BYTES

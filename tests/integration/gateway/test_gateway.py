@@ -7,9 +7,12 @@ import socket
 import time
 import tomllib
 
+from harness.core_node import CoreNode
 from harness.processes import ChildProcess
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
+
+TRANSACTION_TIMEOUT_S = 32
 
 
 def open_core(cluster, transport="udp", **options):
@@ -224,3 +227,18 @@ def test_reload_starts_tracing_an_identity(cluster, ports):
             "the collector has a packet",
         )
         assert b"CSeq: 1 REGISTER" in collector.recv(65536)
+
+
+def test_gateway_with_a_udp_core_exits_before_the_transaction_timeout(start_cluster, ports):
+    """A drain does not wait for requests whose responses another worker has forwarded."""
+    cluster = start_cluster(proxies=1, core_transport="udp", gateway_workers=4)
+    (gateway,) = cluster.gateways
+    with CoreNode(cluster.core_address):
+        for _ in range(4):
+            with SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address)) as phone:
+                phone.send_message(request := phone.make_request())
+                assert phone.receive_message(like=request).status_code == 200
+        start_time = time.monotonic()
+        gateway.send_signal(signal.SIGTERM)
+        gateway.wait_for_exit()
+        assert time.monotonic() - start_time < TRANSACTION_TIMEOUT_S * 2 / 3

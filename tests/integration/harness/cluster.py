@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 from collections.abc import Mapping
@@ -233,3 +234,17 @@ class Cluster:
         if wait:
             agent.wait_until_ready()
         return agent
+
+
+def back_up_plan(cluster: Cluster, directory: Path) -> Path:
+    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
+    return directory
+
+
+def wait_for_problem(cluster: Cluster, text: str) -> None:
+    wait_until(
+        lambda: any(text in problem for problem in cluster.list_problems()),
+        f"status reports {text!r}",
+        timeout_s=30,
+        interval_s=0.3,
+    )

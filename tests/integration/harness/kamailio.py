@@ -128,3 +128,11 @@ class Kamailio(KamailioProcess):
             )
             if int(source_port) != self.address.port + 2
         ]
+
+
+def wait_for_live_destinations(core: CoreNode, expected_count: int) -> None:
+    wait_until(
+        lambda: core.run_rpc("dispatcher.list").count("FLAGS: AP") == expected_count,
+        f"{expected_count} gateways and nodes answer probes",
+        timeout_s=20,
+    )

@@ -175,3 +175,8 @@ def drop_tcp_ports(ports: Iterable[int]) -> Iterator[None]:
         yield
     finally:
         run_command("nft", "delete table ip dropped_ports")
+
+
+def replace_system_file(directory: Path, name: str, text: str) -> None:
+    (directory / name).write_text(text)
+    configure_network(f"mount --bind {directory / name} /etc/{name}")

@@ -5,6 +5,7 @@ import os
 import re
 import select
 import signal
+from collections.abc import Sequence
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
@@ -146,3 +147,29 @@ class Node:
         self.pid = pid
         self._pidfd = os.pidfd_open(pid)
         self._resources.callback(os.close, self._pidfd)
+
+
+def restart_together(nodes: Sequence[Node], store_command_prefix: Sequence[str] = ()) -> None:
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        command = node.command
+        if node.role == "store":
+            node.command = [*store_command_prefix, *command]
+        node.restart(wait=False)
+        node.command = command
+    for node in nodes:
+        node.wait_until_ready()
+
+
+def reload_node(node: Node) -> bool:
+    """Send SIGHUP, and return whether `node` has accepted its files."""
+    reload_count = node.get_metric("sigedge_reloads_total")
+    node.send_signal(signal.SIGHUP)
+    wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "SIGHUP is handled")
+    return node.get_metric("sigedge_last_reload_successful") == 1
+
+
+def replace_setting(node: Node, key: str, value: object) -> None:
+    text = node.config_path.read_text()
+    node.config_path.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text))

@@ -1,10 +1,15 @@
-"""Calls while a node of the configuration in deploy/kamailio is stopped as planned."""
+"""Calls through deploy/kamailio while a core node or a gateway is stopped as planned."""
 
+import signal
 import time
 
+import pytest
+
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import answer_call, end_call, start_call
+from harness.kamailio_network import KamailioNetwork, answer_call, end_call, start_call
 from harness.waiting import wait_until
+
+CALL_COUNT = 1000
 
 
 def test_dialogs_leave_a_node_that_is_about_to_stop(network, start_phone):
@@ -50,3 +55,32 @@ def test_invites_in_progress_are_answered_after_a_restart(network, start_phone):
         assert (answer.status_code, answer.get_values("P-Asserted-Identity")) == (200, [])
         caller.send_in_dialog("ACK", answer)
         end_call(caller, callee, answer)
+
+
+@pytest.mark.slow
+def test_refused_calls_do_not_prolong_a_drain(start_cluster, ports):
+    """A gateway's drain behind a core node whose processes reorder a call's responses."""
+    with (
+        KamailioNetwork(start_cluster, ports, core_count=1) as network,
+        network.open_phone_factory(ports) as start_phone,
+    ):
+        network.cores[0].stop()
+        with (network.cores[0].directory / "systemd.conf").open("a") as drop_in_file:
+            drop_in_file.write("-n 8")
+        network.cores[0] = network.start_core(0)
+        network.wait_for_probes()
+        phone, carrier = start_phone(), network.carrier
+        for _ in range(CALL_COUNT):
+            invite = phone.send_request("INVITE", "tel:+15550100")
+            received_invite = carrier.receive_request(invite)
+            responses = [received_invite.make_response(status_code) for status_code in (180, 486)]
+            for response in responses:
+                carrier.send_message(response, carrier.last_source)
+            response = phone.receive_response(invite)
+            assert response.status_code == 486
+            ack = invite.replace_text("INVITE", "ACK")
+            phone.send_message(ack.replace_text(invite.get_value("To"), response.get_value("To")))
+        for gateway in network.cluster.gateways:
+            gateway.send_signal(signal.SIGTERM)
+        for gateway in network.cluster.gateways:
+            gateway.wait_for_exit(timeout_s=45)

@@ -1,14 +1,15 @@
-"""A core node that resumes after a pause relays no request that its sender has given up."""
+"""Requests while a core node is paused, and after it has resumed."""
 
 import contextlib
 import time
 
 import pytest
 
+from harness.kamailio import DOMAIN
 from harness.kamailio_network import answer_call, get_status_code
 from harness.library_phone import LibraryPhone
-from harness.sip_socket import Peer
 from harness.processes import pause_processes
+from harness.sip_socket import Peer
 
 
 @pytest.fixture(autouse=True)
@@ -97,3 +98,25 @@ def test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out(network
         time.sleep(5)
     assert messages
     assert [carrier.receive_message().status_code for _ in messages] == [404] * len(messages)
+
+
+def test_ack_reaches_the_carrier_if_the_dialogs_node_is_paused(network, start_phone):
+    """The ACK of an answered call reaches the callee although the call's core node has failed."""
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request("INVITE", "tel:+15550100")
+    carrier.send_response(carrier.receive_request(invite), 200)
+    answer = phone.receive_response(invite)
+    record_route = "".join(answer.get_values("Record-Route"))
+    (core,) = (core for core in network.cores if str(core.address) in record_route)
+    with pause_processes(core):
+        phone.send_in_dialog("ACK", answer)
+        while carrier.receive_message(invite, timeout_s=15).get_value("CSeq") != "1 ACK":
+            pass
+
+
+def test_message_for_an_unregistered_user_gets_404(network):
+    """A request for a user without a binding, while the other core node has just fallen silent."""
+    with pause_processes(network.cores[1]):
+        message = network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")
+        assert get_status_code(network.carrier, message) == 404
+    network.wait_for_probes()  # Kamailio can miss a SIGTERM that directly follows SIGCONT.

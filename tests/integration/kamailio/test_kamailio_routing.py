@@ -1,23 +1,15 @@
-"""Where deploy/kamailio sends a call that its first choice cannot take."""
+"""Where deploy/kamailio sends a call or a response that its first choice cannot take."""
 
 import contextlib
 import re
 
 import pytest
 
-from harness.kamailio import DOMAIN
+from harness.kamailio import DOMAIN, wait_for_live_destinations
 from harness.kamailio_network import UserAgent, answer_call, end_call, get_status_code
 from harness.processes import pause_processes
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
-
-
-def wait_for_live_destinations(core, expected_count):
-    wait_until(
-        lambda: core.run_rpc("dispatcher.list").count("FLAGS: AP") == expected_count,
-        f"{expected_count} gateways and nodes answer probes",
-        timeout_s=20,
-    )
 
 
 @pytest.fixture(autouse=True)
@@ -171,3 +163,46 @@ def test_call_in_the_first_second_of_a_nodes_pause_reaches_the_carrier(network, 
                 call_ids.discard(request.get_value("Call-ID"))
                 if request.start_line.startswith("INVITE"):
                     network.carrier.send_response(request, 180)
+
+
+def wait_for_gateways(network, expected_count):
+    for core in network.cores:
+        wait_until(
+            lambda: core.run_rpc("dispatcher.list").count("FLAGS: AP") == expected_count + 1,
+            f"{expected_count} gateways and the other core node answer probes",
+        )
+
+
+def test_provisional_response_avoids_the_paused_gateway_of_its_invite(network, start_phone):
+    """Which gateway carries a provisional response of the shipped Kamailio configuration."""
+    def count_forwarded_messages(gateway):
+        return gateway.get_metric("sigedge_sip_messages_total", direction="uplink")
+
+    phone, carrier, gateways = start_phone(), network.carrier, network.cluster.gateways
+    counts = {gateway: count_forwarded_messages(gateway) for gateway in gateways}
+    invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
+    received_invite = carrier.receive_request(invite)
+    carrier.send_response(received_invite, 100)
+    assert phone.receive_response(invite, 100).status_code == 100
+    (used_gateway,) = wait_until(
+        lambda: [node for node in gateways if count_forwarded_messages(node) > counts[node]],
+        "a gateway has counted the INVITE",
+    )
+    used_gateway.pause()
+    try:
+        wait_for_gateways(network, 1)
+        carrier.send_response(received_invite, 183)
+        assert phone.receive_response(invite, 101).status_code == 183
+    finally:
+        used_gateway.resume()
+
+
+# A gateway that gets no CPU time for 1.5 s hides the response.
+@pytest.mark.slow
+@pytest.mark.parametrize("uri", ["urn:service:sos", "tel:911"])
+def test_carriers_482_reaches_the_emergency_caller(network, start_phone, uri):
+    """A carrier's own 482 reaches the caller of an emergency call that has not changed its node."""
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request("INVITE", uri)
+    carrier.send_response(carrier.receive_request(invite), 482)
+    assert get_status_code(phone, invite) == 482

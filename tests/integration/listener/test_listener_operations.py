@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import signal
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.listener_client import ListenerClient, make_tls_context
+from harness.node import reload_node
 from harness.processes import run_command, run_sigedge
 from harness.sip_socket import Peer, SipSocket
 from harness.waiting import wait_until
@@ -25,13 +25,6 @@ def cluster(start_cluster):
 def make_client(cluster, user="alice"):
     credential = cluster.issue_phone_credential(f"sip:{user}@sigedge.test")
     return ListenerClient(make_tls_context(cluster, credential), user)
-
-
-def reload_node(node):
-    reload_count = node.get_metric("sigedge_reloads_total")
-    node.send_signal(signal.SIGHUP)
-    wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "SIGHUP is handled")
-    return node.get_metric("sigedge_last_reload_successful") == 1
 
 
 def is_resumed(client, listener):

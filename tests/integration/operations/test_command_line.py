@@ -2,6 +2,7 @@
 
 import json
 import re
+import shlex
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_sigedge
 from harness.sip_socket import Peer, SipSocket
 
 ROLES = ["proxy", "store", "gateway", "listener", "agent"]
+HOSTS = "a=127.2.0.1,b=127.2.0.2,c=127.2.0.3"
 
 
 @pytest.fixture
@@ -150,3 +152,34 @@ def test_error_quotes_an_argument_that_is_invalid_utf8(config_paths, tmp_path, a
     command = [SIGEDGE, *(word.replace(b"TEXT", text) for word in arguments.encode().split())]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10)
     assert result.returncode == 1 and b'a\\n\xf0"' in result.stderr, result
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cluster export --dir edge --out copy --host ''",
+        "cluster export --dir edge --host a --out ''",
+        "cluster up --dir edge --host ''",
+        f"cluster plan --core 127.0.0.1:5060 --hosts {HOSTS} --dir ''",
+        "cluster plan --dir other --core 127.0.0.1:5060 --hosts-file ''",
+        f"cluster plan --dir other --core 127.0.0.1:5060 --hosts {HOSTS} --base-port ''",
+        "add proxy --dir edge --no-wait --host ''",
+        "add proxy --dir edge --no-wait --host d=127.2.0.4 --zone ''",
+        "cert phone alice --authority edge/credentials/phone-ca --out alice --request ''",
+        "cert node store:9 --authority edge/credentials/node-ca --out store --host ''",
+        "flow restore alice --dir edge --serial ''",
+    ],
+)
+def test_empty_value_is_rejected(tmp_path, monkeypatch, command):
+    """An empty argument, as from an unset shell variable, is an error and not an absent option."""
+    monkeypatch.chdir(tmp_path)
+    run_sigedge("cluster", "plan", "--dir", "edge", "--core", "127.0.0.1:5060", "--hosts", HOSTS)
+    expected_files = read_files(tmp_path)
+    arguments = shlex.split(command)
+    result = run_sigedge(*arguments, expected_status=2)
+    assert f"{arguments[-2]}: value is empty" in result.stderr
+    assert read_files(tmp_path) == expected_files

@@ -9,20 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.cluster import wait_for_problem
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.processes import SIGEDGE, ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
-
-
-def wait_for_problem(cluster, text):
-    wait_until(
-        lambda: any(text in problem for problem in cluster.list_problems()),
-        f"status reports {text!r}",
-        timeout_s=30,
-        interval_s=0.3,
-    )
 
 
 @pytest.fixture(scope="module")

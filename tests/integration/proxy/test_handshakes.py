@@ -1,5 +1,6 @@
-"""Handshakes that a proxy must refuse, and clients that never finish theirs."""
+"""Handshakes that a proxy must refuse, that are slow, or that never finish."""
 
+import asyncio
 import contextlib
 import datetime
 import socket
@@ -11,12 +12,14 @@ from cryptography.x509.oid import NameOID
 
 from harness.handshake import NEW_FLOW_PREAMBLE, REFUSAL_PREFIX
 from harness.library_phone import EventType, LibraryPhone, open_tcp_core
+from harness.python_phone import PythonPhone, run_event_loop_thread
 from harness.sip_socket import complete_transaction
 from harness.takeover import count_store_writes
 from harness.waiting import wait_until
 
 MAX_CONNECTION_COUNT = 64
 MAX_IDENTITY_SIZE = 112
+VERDICT_DELAY_S = 3.5
 
 
 @pytest.fixture(scope="module")
@@ -129,3 +132,40 @@ def test_stalled_clients_are_bounded_and_time_out_while_a_phone_connects(cluster
     failed_count = count_failures(cluster, "evicted") + count_failures(cluster, "timeout")
     assert failed_count + refused_count == stalled_count
     assert count_failures(cluster, "timeout") > 0
+
+
+async def copy_stream(reader, writer):
+    with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+        while data := await reader.read(4096):
+            writer.write(data)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["library", "python"])
+def test_handshake_completes_with_a_late_verdict(start_cluster, ports, kind):
+    """A phone connects although its verdict takes as long as two round trips of 1.75 s."""
+    cluster = start_cluster(core_transport="tcp")
+    address = ports.allocate_address()
+
+    async def relay_connection(phone_reader, phone_writer):
+        await asyncio.sleep(VERDICT_DELAY_S)
+        reader, writer = await asyncio.open_connection(*cluster.proxies[0].address)
+        await asyncio.gather(copy_stream(phone_reader, writer), copy_stream(reader, phone_writer))
+
+    with contextlib.ExitStack() as cleanup:
+        loop = cleanup.enter_context(run_event_loop_thread())
+        start_server = asyncio.start_server(relay_connection, *address)
+        server = asyncio.run_coroutine_threadsafe(start_server, loop).result()
+        cleanup.callback(loop.call_soon_threadsafe, server.close)
+        core = cleanup.enter_context(open_tcp_core(cluster))
+        if kind == "python":
+            phone = PythonPhone(cluster, cleanup, core, proxy_addresses=[address])
+        else:
+            phone = cleanup.enter_context(LibraryPhone(cluster, proxies=str(address)))
+        wait_until(
+            lambda: cluster.sum_metric("proxy", "sigedge_path_validations_total"),
+            "the phone has a route", 40,
+        )
+        request = phone.make_request()
+        phone.send_message(request)
+        core.receive_message(like=request)

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from harness.node import restart_together
 from harness.preload import build_clock_prefix
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
@@ -15,19 +16,6 @@ SEND_TIMEOUT_S = 10
 def count_frames(proxy, direction):
     proxy.wait_for_worker_metrics()
     return proxy.get_metric("sigedge_relayed_frames_total", direction=direction)
-
-
-def restart_together(nodes, store_command_prefix=()):
-    for node in nodes:
-        node.kill()
-    for node in nodes:
-        command = node.command
-        if node.role == "store":
-            node.command = [*store_command_prefix, *command]
-        node.restart(wait=False)
-        node.command = command
-    for node in nodes:
-        node.wait_until_ready()
 
 
 def test_both_proxies_relay_every_message(start_cluster):

@@ -5,11 +5,11 @@ import re
 import pytest
 
 from harness.library_phone import open_tcp_core
+from harness.node import restart_together
 from harness.preload import build_clock_prefix
 from harness.processes import run_sigedge
 from harness.sip_socket import Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
-from proxy.test_redundant_delivery import restart_together
 
 IDENTITY = "sip:alice@sigedge.test"
 DIGEST_METRIC = "sigedge_admin_records_digest"

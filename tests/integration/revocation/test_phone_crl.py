@@ -9,10 +9,10 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from harness.listener_client import ListenerClient, make_tls_context
+from harness.node import reload_node
 from harness.processes import run_command, run_sigedge
 from harness.traffic import RegisteredPhone
 from listener.test_listener import assert_refused
-from listener.test_listener_operations import reload_node
 from revocation.test_revocation import assert_denied, assert_no_delivery
 
 HOUR = datetime.timedelta(hours=1)

@@ -10,7 +10,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.processes import SIGEDGE, ChildProcess, run_sigedge
 from harness.waiting import wait_until
-from credentials.test_stolen_node import remove_upgrade
+from credentials.test_node_exclusion import remove_upgrade
 from store.test_store import Phones, replace_disk, take_disk_snapshot
 from credentials.test_theft_responses import read_map
 

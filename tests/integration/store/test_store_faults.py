@@ -6,11 +6,11 @@ import time
 
 import pytest
 
+from harness.cluster import wait_for_problem
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.preload import build_fault_prefix
 from harness.processes import run_sigedge
 from harness.waiting import wait_until
-from operations.test_health import wait_for_problem
 from store.test_store import restart_on_small_disk, wait_for_records
 
 

@@ -2,11 +2,11 @@
 
 import pytest
 
+from harness.node import restart_together
 from harness.preload import build_clock_prefix
 from harness.processes import run_sigedge
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
-from proxy.test_redundant_delivery import restart_together
 from store.test_store import wait_for_records
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from harness.node import restart_together
 from harness.preload import build_clock_prefix
 from harness.processes import SIGEDGE
 from harness.releases import RELEASED_SIGEDGE, require_release
-from proxy.test_redundant_delivery import restart_together
 from store.test_wall_clock import check_correction_reaches_paused_nodes, resume_and_wait_for_offsets
 
 pytestmark = [pytest.mark.slow, require_release()]

@@ -4,9 +4,9 @@ import time
 
 import pytest
 
+from harness.kamailio import wait_for_live_destinations
 from harness.kamailio_network import answer_call, start_call
 from harness.processes import pause_processes
-from kamailio.test_kamailio_routing import wait_for_live_destinations
 
 pytestmark = pytest.mark.slow
 

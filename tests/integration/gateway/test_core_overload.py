@@ -1,4 +1,4 @@
-"""Many identities that together exceed a slow core do not delay an ordinary phone (P6)."""
+"""Traffic that exceeds a slow core delays neither an ordinary phone nor an emergency call (P6)."""
 
 import collections
 import contextlib
@@ -17,6 +17,8 @@ from harness.sip_socket import Peer, SipSocket
 FLOODING_PHONE_COUNT = 100
 CORE_BYTES_PER_S = 800_000
 SATURATED_WAIT_RATIO = 0.1
+REGISTER_COUNT = 1000
+REGISTER_TIME_S = 0.01
 
 
 class SlowCore(SipSocket):
@@ -196,3 +198,31 @@ def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster, is_cpu_satur
     if is_cpu_saturated() and [first - second for first, second in reversed_pairs] == [1]:
         pytest.xfail("saturated CPUs can swap two adjacent requests")
     assert not reversed_pairs
+
+
+def test_emergency_call_passes_registrations(start_cluster):
+    """A slow registrar gets REGISTERs at its own pace, and an emergency call passes their
+    backlog.
+    """
+    cluster = start_cluster(core_transport="tcp")
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp")) as core,
+        LibraryPhone(cluster) as phone,
+    ):
+        phone.find_serving_proxy()
+        method_counts = collections.Counter()
+
+        def serve_request():
+            request = core.receive_message()
+            method_counts[request.start_line.split()[0]] += 1
+            time.sleep(REGISTER_TIME_S)
+            core.send_message(request.make_response(), core.last_source)
+
+        for index in range(REGISTER_COUNT):
+            phone.send_message(phone.make_request("REGISTER"))
+            if index % 20 == 19:
+                serve_request()
+        phone.send_message(phone.make_request("INVITE", "sip:112@sigedge.test"))
+        while not method_counts["INVITE"]:
+            serve_request()
+        assert method_counts["REGISTER"] < 150

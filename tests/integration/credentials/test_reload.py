@@ -1,6 +1,7 @@
-"""A SIGHUP that rejects one file changes nothing."""
+"""SIGHUP loads valid files, also on a faulty host, and changes nothing if it rejects one."""
 
 import datetime
+import re
 import shutil
 import signal
 
@@ -8,7 +9,10 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
-from harness.processes import run_sigedge
+from harness.network_namespace import replace_system_file, run_in_network_namespace
+from harness.node import replace_setting
+from harness.preload import build_clock_prefix
+from harness.processes import BINARY_DIRECTORY, SIGEDGE, run_command, run_sigedge
 from harness.waiting import wait_until
 
 IDENTITY = "sip:alice@sigedge.test"
@@ -107,3 +111,74 @@ def test_proxy_does_not_start_without_the_service_name(start_cluster, tmp_path):
     for flags in (["--check"], []):
         result = run_sigedge("proxy", "--config", proxy.config_path, *flags, expected_status=1)
         assert "certificate lacks the name" in result.stderr
+
+
+def run_reload_commands(node):
+    """Like systemd, run the unit's unprivileged ExecReload commands until one fails."""
+    unit_text = (BINARY_DIRECTORY.parent / f"deploy/sigedge-{node.role}@.service").read_text()
+    replacements = {
+        "/usr/bin/sigedge": SIGEDGE,
+        f"/etc/sigedge/config/{node.role}-%i.toml": node.config_path,
+        "$MAINPID": node.pid,
+    }
+    for line in re.findall(r"^ExecReload=(/.*)", unit_text, re.M):
+        command = [replacements.get(word, word) for word in line.split()]
+        if run_command(*command, expected_status=None).returncode != 0:
+            break
+
+
+def assert_reload_activates_key(cluster, node, key_id=2):
+    key_ring_path = cluster.credential_directory / "cluster-keys.toml"
+    for arguments in (["add"], ["activate", key_id]):
+        run_sigedge("key", *arguments, "--file", key_ring_path)
+    run_reload_commands(node)
+    wait_until(lambda: node.get_metric("sigedge_reloads_total"), "the reload has ended")
+    assert node.get_metric("sigedge_last_reload_successful") == 1
+    assert node.get_metric("sigedge_active_key_id") == key_id
+
+
+@run_in_network_namespace
+def test_gateway_reloads_while_its_core_name_does_not_resolve(start_cluster, tmp_path):
+    replace_system_file(tmp_path, "hosts", "127.0.0.1 localhost core.test\n")
+    replace_system_file(tmp_path, "nsswitch.conf", "hosts: files\n")
+    cluster = start_cluster(proxies=1)
+    (gateway,) = cluster.gateways
+    replace_setting(gateway, "address", [f"core.test:{cluster.core_address.port}"])
+    gateway.restart()
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n")
+    assert_reload_activates_key(cluster, gateway)
+    cluster.wait_until_healthy()
+
+
+def test_node_reloads_while_its_wall_clock_precedes_its_certificate(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    prefix = build_clock_prefix(tmp_path, offset_s=-2 * 24 * 3600)
+    for key_id, node in enumerate(cluster.gateways + cluster.proxies, start=2):
+        node.command = [*prefix, *node.command]
+        node.restart()
+        assert_reload_activates_key(cluster, node, key_id)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_only_a_new_certificate_renews_the_flow(start_cluster, is_revoked):
+    """What SIGHUP does to an agent's flow."""
+    def reload_agent():
+        reload_count = agent.read_log().count("reloaded")
+        agent.send_signal(signal.SIGHUP)
+        wait_until(lambda: agent.read_log().count("reloaded") > reload_count, "it has reloaded")
+
+    def count_flows():
+        return agent.get_metric("sigedge_agent_handshakes_total", result="established")
+
+    cluster, identity = start_cluster(proxies=1), "sip:alice@example.test"
+    paths = cluster.issue_phone_credential(identity)
+    serial = run_command("openssl", "x509", "-in", paths[0], "-noout", "-serial").stdout.strip()
+    agent = cluster.start_agent(config_path=cluster.write_agent_config(*paths))
+    reload_agent()
+    for path, new_path in zip(paths, cluster.issue_phone_credential(identity)):
+        path.write_bytes(new_path.read_bytes())
+    assert count_flows() == 1
+    if is_revoked:
+        cluster.run_admin_command("flow", "revoke", identity, "--serial", serial)
+    reload_agent()
+    wait_until(lambda: count_flows() == 2, "the new certificate has a flow", 20)

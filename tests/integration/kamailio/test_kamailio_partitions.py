@@ -2,10 +2,9 @@
 
 import pytest
 
-from harness.kamailio import DOMAIN
+from harness.kamailio import DOMAIN, wait_for_live_destinations
 from harness.kamailio_network import get_status_code
 from harness.processes import pause_processes
-from kamailio.test_kamailio_routing import wait_for_live_destinations
 
 
 @pytest.fixture
