@@ -29,7 +29,7 @@ foreach(directory
     src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/sip_transport
     src/trunk src/control
     src/store src/client src/proxy src/gateway src/listener src/agent src/cluster src/cli
-    tools/checker tools/load
+    tools/checker tools/fault_model tools/load
     bench/data_path bench/handshake bench/peers bench/store deploy)
   add_subdirectory(${directory})
 endforeach()

@@ -7,7 +7,7 @@ set_target_properties(sigedge-fuzzer PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH
 target_include_directories(sigedge-fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sigedge-fuzzer PRIVATE
   sigedge_agent sigedge_client sigedge_control sigedge_gateway sigedge_listener sigedge_proxy
-  sigedge_sip sigedge_store)
+  sigedge_sip sigedge_store sigedge_fault_model)
 
 if(SIGEDGE_USE_LIBFUZZER)
   target_sources(sigedge-fuzzer PRIVATE libfuzzer_main.cc)

@@ -4,13 +4,13 @@
 #include <memory>
 
 #include "crypto/key_ring.h"
+#include "fault_model/seeded_random.h"
 #include "protocol/records/flow_record.h"
 #include "protocol/wire/handshake_messages.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::fuzz {
 
-using simulator::SeededRandom;
+using fault_model::SeededRandom;
 
 inline constexpr MonotonicTime kStartTime(1h);
 inline constexpr ClusterTime kStartClusterTime(1'800'000'000s);

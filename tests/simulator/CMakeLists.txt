@@ -6,7 +6,8 @@ set_target_properties(sigedge-simulator PROPERTIES UNITY_BUILD ON)
 set_target_properties(sigedge-simulator PROPERTIES CXX_VISIBILITY_PRESET default)
 target_include_directories(sigedge-simulator PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sigedge-simulator PRIVATE
-  sigedge_checker sigedge_client sigedge_gateway sigedge_proxy sigedge_store absl::flags_parse)
+  sigedge_checker sigedge_client sigedge_fault_model sigedge_gateway sigedge_proxy sigedge_store
+  absl::flags_parse)
 
 add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 500)
 # Abseil's hash order differs between processes, so this fails if any behaviour depends on it.

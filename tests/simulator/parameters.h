@@ -2,12 +2,14 @@
 
 #include <string>
 
+#include "fault_model/seeded_random.h"
 #include "proxy/handshake/flow_issuer.h"
 #include "proxy/worker_types.h"
-#include "simulator/seeded_random.h"
 #include "store/replica/replica_options.h"
 
 namespace sigedge::simulator {
+
+using fault_model::SeededRandom;
 
 // Every profile checks safety, and progress after its faults have ended.
 enum class Profile : std::uint8_t {

@@ -85,7 +85,7 @@ const Host* find_failing_phone(World& world, Direction direction) {
   for (Host& phone : world.get_hosts(Role::kPhone)) {
     pending_messages.emplace_back(*world.send_message(phone, direction, /*size=*/0), &phone);
   }
-  wait_until(world, kMaxTakeoverDelay, [&] {
+  wait_until(world, kDeliveryBound, [&] {
     std::erase_if(pending_messages, [&](const auto& entry) {
       return world.message_checker.is_answered(entry.first);
     });

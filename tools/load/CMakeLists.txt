@@ -2,7 +2,8 @@ find_package(CLI11 REQUIRED)
 
 add_sigedge_library(load
   SUBDIRECTORIES calls faults generator handshakes listeners network phones run scenario traffic
-  PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_net sigedge_sip OpenSSL::SSL
+  PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_fault_model sigedge_net sigedge_sip
+    OpenSSL::SSL
   PRIVATE sigedge_service sigedge_store)
 # Its many small files include the same large headers.
 set_target_properties(sigedge_load PROPERTIES UNITY_BUILD ON)

@@ -147,8 +147,8 @@ void DelayChecker::check_deadline(std::size_t index) {
   update_exemption(message);
   if (!message.is_pending()) return;
   const AccessLink& link = world_.access_network.get_link(*message.phone);
-  const Duration deadline = link.extend_deadline(
-      message.sent_at, message.sent_at + kMaxTakeoverDelay + link.one_way_delay);
+  const Duration deadline =
+      link.extend_deadline(message.sent_at, message.sent_at + kDeliveryBound + link.one_way_delay);
   if (const Duration now = world_.scheduler.get_time(); now < deadline) {
     return world_.scheduler.schedule_task(deadline - now, [this, index] { check_deadline(index); });
   }
@@ -160,7 +160,7 @@ void DelayChecker::check_deadline(std::size_t index) {
   }
   throw Violation("P2", "{} message {} of {} was not delivered within {} s",
                   message.direction == Direction::kUplink ? "uplink" : "downlink", index,
-                  message.phone->name, kMaxTakeoverDelay / 1s);
+                  message.phone->name, kDeliveryBound / 1s);
 }
 
 }  // namespace sigedge::simulator

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/timing.h"
+#include "checker/promise_bounds.h"
 #include "protocol/wire/datagram.h"
 #include "simulator/nodes/host.h"
 
@@ -8,7 +8,7 @@ namespace sigedge::simulator {
 
 struct World;
 
-using timing::kMaxTakeoverDelay;
+using checker::kDeliveryBound;
 
 // Checks how long messages take (P2, P8), in the profiles that have a delivery bound. Each method
 // may throw a Violation, and so may a task at a message's deadline.

@@ -31,7 +31,7 @@ void FaultInjector::rebind_phone() {
   Host& phone = world_.choose_host(Role::kPhone);
   const bool is_notified = phone.is_running() && random_.generate_bool(30);
   world_.scheduler.write_trace("{} changes its address: is_notified={}", phone.name, is_notified);
-  world_.access_network.get_link(phone).nat.change_address();
+  world_.access_network.get_link(phone).change_address();
   world_.budget_checker.record_new_address(phone);
   if (!is_notified) return;
   phone.deliver_input([&phone] { phone.get_process<PhoneProcess>().handle_network_change(); });
@@ -45,7 +45,7 @@ void FaultInjector::restart_phone() {
     if (random_.generate_bool(80)) process.save_flow();
     if (random_.generate_bool(50)) process.close_flow();
   }
-  if (random_.generate_bool(50)) world_.access_network.get_link(phone).nat.change_address();
+  if (random_.generate_bool(50)) world_.access_network.get_link(phone).change_address();
   crash_host(phone, 0s);
 }
 

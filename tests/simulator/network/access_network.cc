@@ -35,12 +35,13 @@ LinkImpairment AccessLink::get_impairment(Duration time, Direction direction) co
 }
 
 void AccessNetwork::attach_phone(const Host& phone) {
-  using enum NatType;
+  using enum fault_model::NatType;
   SeededRandom& random = world_.random;
   const Parameters& parameters = world_.parameters;
   AccessLink& link = links_.emplace_back(AccessLink{
-      .nat = Nat(random.choose_value({kNone, kPortRestricted, kSymmetric}), phone.address.ip,
-                 parameters.nat_timeout),
+      .nat = {random.choose_value({kNone, kPortRestricted, kSymmetric}), parameters.nat_timeout,
+              /*rtt=*/0s, /*first_port=*/1024},
+      .public_ip = phone.address.ip,
       .one_way_delay = parameters.has_many_phones() || parameters.profile == Profile::kRegion
                            ? random.generate_duration(10ms, 150ms)
                            : random.choose_value<Duration>({5ms, 25ms, 25ms, 100ms, 350ms})});
@@ -65,11 +66,9 @@ void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, T
   world_.budget_checker.check_uplink(*datagram);
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
-  const std::size_t expiry_count = link.nat.get_expiry_count();
-  packet.path.address = link.nat.translate_outbound(now, destination);
-  if (link.nat.get_expiry_count() != expiry_count) {
-    world_.budget_checker.record_new_address(phone);
-  }
+  const auto translation = link.nat.translate_outbound(now, destination);
+  packet.path.address = {link.public_ip, translation.port};
+  if (translation.replaces_port) world_.budget_checker.record_new_address(phone);
   observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
   transmit_datagram(packet);
 }
@@ -80,7 +79,8 @@ void AccessNetwork::write_to_stream(Host& phone, Packet packet) {
       current_streams_[phone.index][{packet.datagram->header.flow_id, proxy.index}];
   if (stream == nullptr || stream->is_closed()) {
     world_.budget_checker.check_control_packet(phone);
-    const SocketAddress source = get_link(phone).nat.allocate_tcp_source();
+    AccessLink& link = get_link(phone);
+    const SocketAddress source{link.public_ip, ++link.last_tcp_port};
     stream = &streams_.try_emplace(source, world_, phone, proxy, source).first->second;
   }
   packet.path.address = stream->get_source();
@@ -106,8 +106,10 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
 bool AccessNetwork::admits_downlink(const Host& phone, const Host& proxy,
                                     const proxy::PhonePath& path) {
   if (path.transport == Transport::kTcp) return streams_.at(path.address).is_usable();
-  return get_link(phone).nat.admits_inbound(world_.scheduler.get_time(), proxy.address,
-                                            path.address);
+  AccessLink& link = get_link(phone);
+  return path.address.ip == link.public_ip &&
+         link.nat.filter_inbound(world_.scheduler.get_time(), proxy.address, path.address.port) ==
+             fault_model::NatDecision::kPass;
 }
 
 bool AccessNetwork::try_cross_link(const Host& phone, Host& proxy, Direction direction) const {

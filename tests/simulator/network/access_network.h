@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulator/network/nat.h"
+#include "fault_model/nat.h"
 #include "simulator/network/phone_stream.h"
 
 namespace sigedge::simulator {
@@ -18,6 +18,14 @@ struct LinkImpairment {
   std::size_t max_datagram_size = kMaxResumedDatagramSize;
 };
 
+struct NatTraits {
+  using Destination = SocketAddress;
+  using Port = std::uint16_t;
+  using Time = Duration;
+  static constexpr std::size_t kPortCount = 1 << 16;
+  static constexpr std::size_t kMappingCount = 16;
+};
+
 // One phone's attachment to the network.
 struct AccessLink {
   struct Outage {
@@ -32,8 +40,14 @@ struct AccessLink {
   // Adds to `deadline` twice the length of each outage between `start` and the result (P2).
   [[nodiscard]] Duration extend_deadline(Duration start, Duration deadline) const;
   [[nodiscard]] LinkImpairment get_impairment(Duration time, Direction direction) const;
+  void change_address() {
+    ++public_ip.bytes.back();
+    nat.clear_mappings();
+  }
 
-  Nat nat;
+  fault_model::Nat<NatTraits> nat;
+  IpAddress public_ip;
+  std::uint16_t last_tcp_port = 32'768;  // A connection's port does not expire.
   Duration one_way_delay{};
   std::map<Direction, LinkImpairment> impairments;
   std::vector<Outage> outages;  // Between the phone and its NAT. Disjoint, and in ascending order.

@@ -35,7 +35,7 @@ void PhoneStream::send_packet(const Packet& packet) {
 bool PhoneStream::is_usable() const {
   const auto sender = senders_.find(Direction::kDownlink);
   return state_ == State::kOpen && (sender == senders_.end() || sender->second.packets.empty()) &&
-         world_.access_network.get_link(phone_).nat.has_ip(source_.ip);
+         world_.access_network.get_link(phone_).public_ip == source_.ip;
 }
 
 void PhoneStream::send_syn(Duration elapsed) {
@@ -92,7 +92,7 @@ void PhoneStream::transmit_packets(Direction direction) {
 bool PhoneStream::try_transmit(Direction direction) {
   const Duration now = world_.scheduler.get_time();
   const AccessLink& link = world_.access_network.get_link(phone_);
-  return link.nat.has_ip(source_.ip) && !link.has_outage(now, now) &&
+  return link.public_ip == source_.ip && !link.has_outage(now, now) &&
          world_.access_network.try_cross_link(phone_, proxy_, direction);
 }
 

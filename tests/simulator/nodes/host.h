@@ -7,13 +7,15 @@
 #include <vector>
 
 #include "base/socket_address.h"
+#include "fault_model/seeded_random.h"
 #include "protocol/routing/cell_map.h"
 #include "proxy/flows/address_hint.h"
 #include "simulator/network/capacity.h"
 #include "simulator/scheduler.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::simulator {
+
+using fault_model::SeededRandom;
 
 enum class Role : std::uint8_t { kPhone, kProxy, kGateway, kStore, kCore };
 inline constexpr std::array kRoles = {Role::kPhone, Role::kProxy, Role::kGateway, Role::kStore,

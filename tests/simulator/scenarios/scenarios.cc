@@ -21,7 +21,7 @@ std::size_t generate_body_size(World& world) {
 void start_single_cut(World& world, FaultInjector& injector) {
   const bool is_zone = world.random.generate_bool(50);
   world.record_fault(is_zone ? "fault: zone cut off" : "fault: one link cut");
-  if (world.strict_check != StrictCheck::kCut) world.delay_checker.suspend_bound(kMaxTakeoverDelay);
+  if (world.strict_check != StrictCheck::kCut) world.delay_checker.suspend_bound(kDeliveryBound);
   is_zone ? injector.cut_off_zone() : injector.cut_one_link();
 }
 

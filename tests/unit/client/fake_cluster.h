@@ -4,9 +4,9 @@
 #include <functional>
 
 #include "client/client.h"
+#include "fault_model/seeded_random.h"
 #include "protocol/wire/datagram.h"
 #include "simulator/scheduler.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::client {
 
@@ -142,7 +142,7 @@ class FakeCluster : private ClientOutput {
   [[nodiscard]] MonotonicTime get_time() const { return MonotonicTime(scheduler_.get_time() + 1h); }
 
   simulator::Scheduler scheduler_{false};
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   DatagramSealer sealer_{Direction::kDownlink, 1};
   FlowId flow_id_;
   MonotonicTime timer_deadline_;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulator/seeded_random.h"
+#include "fault_model/seeded_random.h"
 
 namespace sigedge::client {
 namespace {
@@ -26,7 +26,7 @@ TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
   const Epoch epoch{{1}};
   const FlowGrant grant{.expires_at = ClusterTime(6h),
                         .routes = {1, {{ProxyId{1}, {.port = 1}, epoch}}}};
-  simulator::SeededRandom random(1);
+  fault_model::SeededRandom random(1);
   TransportRecorder output;
   PacketBudget budget;
   Flow flow({}, grant, {}, options, random, output, budget);
@@ -52,7 +52,7 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
   const ClientOptions options{.proxy_addresses = {{.port = 2}}};
   const FlowGrant grant{.expires_at = ClusterTime(6h),
                         .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
-  simulator::SeededRandom random(1);
+  fault_model::SeededRandom random(1);
   TransportRecorder output;
   PacketBudget budget;
   Flow flow({}, grant, {}, options, random, output, budget);
@@ -92,7 +92,7 @@ std::size_t count_closes(bool has_budget) {
   for (const std::uint8_t number : {1, 2, 3}) {
     grant.routes.entries.push_back({ProxyId{number}, {.port = number}, Epoch{{number}}});
   }
-  simulator::SeededRandom random(1);
+  fault_model::SeededRandom random(1);
   TransportRecorder output;
   PacketBudget budget;
   Flow flow({}, grant, {}, options, random, output, budget);

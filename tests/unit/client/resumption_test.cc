@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/client.h"
-#include "simulator/seeded_random.h"
+#include "fault_model/seeded_random.h"
 
 namespace sigedge::client {
 namespace {
@@ -90,7 +90,7 @@ class ResumptionTest : public testing::Test, public ClientOutput {
 
   ClientOptions options_{.proxy_addresses = {{.port = 1}}};
   SavedFlow saved_ = make_saved_flow();
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   MonotonicTime now_;
   DatagramSealer sealer_{Direction::kDownlink, 1};
   std::optional<Client> client_;

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "fault_model/seeded_random.h"
 #include "protocol/wire/datagram.h"
 #include "protocol/wire/frames.h"
-#include "simulator/seeded_random.h"
 #include "support/certificate_directory.h"
 #include "unit/client/plaintext_tls_engine.h"
 
@@ -48,7 +48,7 @@ class SessionTest : public testing::Test {
   const Epoch epoch_{{1}};
   MonotonicTime now_;
   DatagramSealer sealer_{Direction::kDownlink, 1};
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   Session session_{
       {.proxy_addresses = {{.port = 1}}},
       {.tls_context = test::CertificateDirectory().create_node_context(net::NodeRole::kAdmin),

@@ -2,8 +2,8 @@
 
 #include "cluster/plan/cell_files.h"
 #include "load/generator/timer_wheel.h"
+#include "load/network/access_network.h"
 #include "load/network/delay_line.h"
-#include "load/network/nat.h"
 #include "load/network/segmenting_sender.h"
 #include "load/scenario/scenario_events.h"
 #include "load/traffic/test_message.h"
@@ -160,10 +160,10 @@ TEST(ZipfSamplerTest, CapsBusiestPhonesAndFollowsPowerLawBelowCap) {
 
 TEST(NatTest, FilteringUncontactedProxyIsNotLostMapping) {
   Nat nat(NatType::kPortRestricted, 30s, 50ms, 0);
-  const std::size_t socket_index = nat.translate_outbound(0ms, 1).socket_index;
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1).port;
   EXPECT_EQ(nat.filter_inbound(1s, 1, socket_index), NatDecision::kPass);
   EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatDecision::kFiltered);
-  EXPECT_EQ(nat.translate_outbound(20s, 2).socket_index, socket_index);
+  EXPECT_EQ(nat.translate_outbound(20s, 2).port, socket_index);
   EXPECT_EQ(nat.filter_inbound(31s, 1, socket_index), NatDecision::kLostMapping);
   EXPECT_EQ(nat.filter_inbound(31s, 2, socket_index), NatDecision::kPass);
   nat.translate_outbound(32s, 2);
@@ -172,19 +172,19 @@ TEST(NatTest, FilteringUncontactedProxyIsNotLostMapping) {
 
 TEST(NatTest, SymmetricNatHasOneAddressPerProxy) {
   Nat nat(NatType::kSymmetric, 30s, 50ms, 0);
-  const std::size_t socket_index = nat.translate_outbound(0ms, 1).socket_index;
-  EXPECT_NE(nat.translate_outbound(0ms, 2).socket_index, socket_index);
-  EXPECT_EQ(nat.translate_outbound(1s, 1).socket_index, socket_index);
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1).port;
+  EXPECT_NE(nat.translate_outbound(0ms, 2).port, socket_index);
+  EXPECT_EQ(nat.translate_outbound(1s, 1).port, socket_index);
   EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatDecision::kFiltered);
 }
 
 TEST(NatTest, LostMappingEndsThreeRoundTripsAfterPhoneSends) {
   for (const NatType type : {NatType::kNone, NatType::kPortRestricted, NatType::kSymmetric}) {
     Nat nat(type, 30s, 50ms, 0);
-    const std::size_t old_index = nat.translate_outbound(0ms, 1).socket_index;
+    const std::size_t old_index = nat.translate_outbound(0ms, 1).port;
     nat.rebind_mappings();
     EXPECT_EQ(nat.filter_inbound(9s, 1, old_index), NatDecision::kLostMapping);
-    const std::size_t new_index = nat.translate_outbound(10s, 1).socket_index;
+    const std::size_t new_index = nat.translate_outbound(10s, 1).port;
     EXPECT_EQ(nat.filter_inbound(10'149ms, 1, old_index), NatDecision::kLostMapping);
     EXPECT_EQ(nat.filter_inbound(10'150ms, 1, old_index), NatDecision::kFiltered);
     EXPECT_EQ(nat.filter_inbound(10'150ms, 1, new_index), NatDecision::kPass);
@@ -251,7 +251,7 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
     std::map<std::pair<std::size_t, int>, std::vector<Bytes>> expected, received;
     for (std::size_t count = 0; count < kDatagramCount; ++count) {
       const int shard = random.generate_index(flow_count);
-      Bytes datagram(random.select_element(sizes), shard);
+      Bytes datagram(random.choose_element(sizes), shard);
       datagram.front() =
           static_cast<std::uint8_t>(Direction::kUplink) + 2 * random.generate_index(2);
       std::fill_n(&datagram[kDatagramHeaderSize - 8], 4, 0);  // A valid sequence number.

@@ -266,7 +266,7 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
   }
 
   const auto select_party = [&] {
-    return random.generate_boolean(0.5) ? Party::kCaller : Party::kCallee;
+    return random.generate_bernoulli(0.5) ? Party::kCaller : Party::kCallee;
   };
   CallPlan plan{
       .identities = {{fleet_.get_identity(caller_index), fleet_.get_identity(callee_index)}},
@@ -274,7 +274,7 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
       .ring_time = random.generate_duration(settings_.min_ring_time, settings_.max_ring_time),
       .talk_time = settings_.talk_time,
       .is_cancelled = callee_state == CalleeState::kOnline &&
-                      random.generate_boolean(settings_.cancel_probability),
+                      random.generate_bernoulli(settings_.cancel_probability),
       .reinvite_sender = select_party(),
       .bye_sender = select_party()};
   checker::CallHistory history{

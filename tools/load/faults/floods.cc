@@ -14,7 +14,7 @@ constexpr std::array kForgeries = {Forgery::kAltered, Forgery::kTruncated, Forge
 
 void corrupt_datagram(SeededRandom& random, Bytes& datagram) {
   const MutableByteView bytes(datagram);
-  switch (random.select_element(kForgeries)) {
+  switch (random.choose_element(kForgeries)) {
     case Forgery::kAltered:
       bytes[kDatagramHeaderSize + random.generate_index(bytes.size() - kDatagramHeaderSize)] ^= 1;
       break;
@@ -39,8 +39,8 @@ std::size_t select_flood_target(SeededRandom& random, const std::vector<NodeId>&
                                 std::size_t original_index) {
   const bool is_target =
       std::ranges::find(proxies, original_index, &NodeId::index) != proxies.end();
-  return is_target && random.generate_boolean(0.5) ? original_index
-                                                   : random.select_element(proxies).index;
+  return is_target && random.generate_bernoulli(0.5) ? original_index
+                                                     : random.choose_element(proxies).index;
 }
 
 }  // namespace
@@ -48,7 +48,7 @@ std::size_t select_flood_target(SeededRandom& random, const std::vector<NodeId>&
 void send_flood_handshake(LaneState& state, HandshakeQueue& handshakes,
                           const std::vector<NodeId>& proxies) {
   HandshakeJob job{
-      .proxy_address = state.context.proxy_addresses[state.random.select_element(proxies).index],
+      .proxy_address = state.context.proxy_addresses[state.random.choose_element(proxies).index],
       .identity = fmt::format("sip:flood-{:x}@load.test", state.random.generate_u64()),
       .options = {.instance = {state.random.generate_array<InstanceId::kSize>()},
                   .waits_for_verdict = true}};
@@ -62,8 +62,9 @@ void send_replay(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>&
   const checker::CapturedDatagram* const capture =
       state.inspector.get_replay_checker().select_capture(state.random.generate_u64());
   if (capture == nullptr) return;
-  const std::size_t socket_index =
-      state.random.generate_boolean(0.5) ? capture->socket_index : AccessNetwork::kFloodSocketIndex;
+  const std::size_t socket_index = state.random.generate_bernoulli(0.5)
+                                       ? capture->socket_index
+                                       : AccessNetwork::kFloodSocketIndex;
   fleet.get_network().send_datagram(
       socket_index, select_flood_target(state.random, proxies, capture->proxy_index),
       capture->content);
@@ -114,7 +115,7 @@ void StalledConnections::open_connections() {
   for (std::unique_ptr<net::TcpStream>& stream : streams_) {
     if (stream) continue;
     stream = std::make_unique<net::TcpStream>(
-        state_.loop, context.proxy_addresses[random.select_element(proxies_).index],
+        state_.loop, context.proxy_addresses[random.choose_element(proxies_).index],
         net::TcpStreamCallbacks{.on_data = [](ByteView data) { return data.size(); },
                                 .on_close = [&stream](const Error&) { stream.reset(); }},
         net::TcpStreamOptions{

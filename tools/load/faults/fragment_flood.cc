@@ -15,7 +15,7 @@ void FragmentFlood::send_fragment() {
   Instance& instance = instances_[state_.random.generate_index(instances_.size())];
   const FlowGrant& grant = instance.flow.grant;
   // Using every route keeps the flood running while one proxy has failed.
-  const RouteEntry& route = state_.random.select_element(grant.routes.entries);
+  const RouteEntry& route = state_.random.choose_element(grant.routes.entries);
   const std::optional<std::uint16_t> proxy_index = state_.context.find_proxy_index(route.address);
   if (!proxy_index) return;
 
@@ -41,7 +41,7 @@ void FragmentFlood::send_fragment() {
 void FragmentFlood::connect_instances(std::size_t count) {
   if (count == 0) return;
   handshakes_.submit_job(
-      {.proxy_address = state_.random.select_element(state_.context.client_options.proxy_addresses),
+      {.proxy_address = state_.random.choose_element(state_.context.client_options.proxy_addresses),
        .identity = "sip:fragment-flood@load.test",
        .options = {.instance = {state_.random.generate_array<InstanceId::kSize>()}},
        .on_result = [this, count](const client::HandshakeResult& result) {

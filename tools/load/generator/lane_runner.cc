@@ -262,7 +262,7 @@ void LaneRunner::churn_phone() {
     if (!fleet_.is_ready(phone_index) || state_.messages.has_message_in_flight(phone_index))
       continue;
     const bool is_silent =
-        state_.random.generate_boolean(state_.scenario.phones.silent_exit_fraction);
+        state_.random.generate_bernoulli(state_.scenario.phones.silent_exit_fraction);
     fleet_.withdraw_phone(phone_index);
     fleet_.replace_phone(phone_index, /*closes_flow=*/!is_silent);
     return;

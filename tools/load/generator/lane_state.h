@@ -5,13 +5,15 @@
 #include "checker/checks/flow_ledger.h"
 #include "checker/checks/home_ledger.h"
 #include "checker/checks/message_ledger.h"
+#include "fault_model/seeded_random.h"
 #include "load/generator/generator_context.h"
 #include "load/phones/datagram_inspector.h"
 #include "load/scenario/scenario_cells.h"
-#include "load/scenario/seeded_random.h"
 #include "net/event_loop.h"
 
 namespace sigedge::load {
+
+using fault_model::SeededRandom;
 
 // What the parts of one phone thread share. No other thread touches it.
 struct LaneState {

@@ -34,9 +34,9 @@ ListenerFleet::ListenerFleet(ListenerLaneState& state)
       step_task_(state.loop, [this] { start_queued_phones(); }) {
   for (std::uint32_t index = 0; index < state.phone_count; ++index) {
     Phone& phone = phones_.emplace_back(*this, index);
-    phone.uses_websocket = state.random.generate_boolean(state.settings.websocket_probability);
-    phone.uses_tls12 = state.random.generate_boolean(state.settings.tls12_probability);
-    phone.has_password = state.random.generate_boolean(state.settings.password_probability);
+    phone.uses_websocket = state.random.generate_bernoulli(state.settings.websocket_probability);
+    phone.uses_tls12 = state.random.generate_bernoulli(state.settings.tls12_probability);
+    phone.has_password = state.random.generate_bernoulli(state.settings.password_probability);
     phone.listener_index = index % state.scenario.cluster.initial_node_counts[Role::kListener];
     queued_indexes_.push_back(index);
   }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "fault_model/seeded_random.h"
 #include "load/generator/generator_context.h"
-#include "load/scenario/seeded_random.h"
 #include "load/traffic/test_message.h"
 #include "net/event_loop.h"
 
 namespace sigedge::load {
+
+using fault_model::SeededRandom;
 
 // What the parts of the listener phones' thread share. No other thread touches it.
 struct ListenerLaneState {

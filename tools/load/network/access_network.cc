@@ -57,7 +57,7 @@ AccessNetwork::AccessNetwork(LaneState& state, std::vector<net::UdpSocket> socke
 bool AccessNetwork::generate_loss(MonotonicTime now, std::uint32_t phone_index) {
   const PhoneSettings& settings = context_.scenario.phones;
   if (settings.loss_burst_duration == 0s) {
-    return random_.generate_boolean(settings.loss_probability);
+    return random_.generate_bernoulli(settings.loss_probability);
   }
   // Each phone has its own period boundaries, and needs no state.
   const Duration phase(absl::HashOf(this, phone_index) % settings.loss_burst_duration.count());
@@ -76,10 +76,10 @@ void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, const Tran
   DelayLine& line = transit.direction == Direction::kUplink ? uplink_ : downlink_;
   if (transit.socket_index == kStreamSocketIndex) return line.push_datagram(now + delay, transit);
   const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
-  if (random_.generate_boolean(settings.duplicate_probability)) {
+  if (random_.generate_bernoulli(settings.duplicate_probability)) {
     line.push_datagram(now + delay + generate_extra_delay(), transit);
   }
-  if (random_.generate_boolean(settings.reorder_probability)) delay += generate_extra_delay();
+  if (random_.generate_bernoulli(settings.reorder_probability)) delay += generate_extra_delay();
   line.push_datagram(now + delay, transit);
 }
 

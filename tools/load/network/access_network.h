@@ -2,19 +2,28 @@
 
 #include "load/network/delay_line.h"
 #include "load/network/fallback_streams.h"
-#include "load/network/nat.h"
 #include "load/network/segmenting_sender.h"
-#include "load/scenario/seeded_random.h"
 #include "net/event_loop.h"
 
 namespace sigedge::load {
+
+// Small types keep a phone small.
+struct NatTraits {
+  using Destination = std::uint16_t;  // The proxy's index.
+  using Port = std::uint8_t;          // The index of a socket that the thread's phones share.
+  using Time = std::chrono::duration<std::uint32_t, std::milli>;  // Since the generator's start.
+  static constexpr std::size_t kPortCount = kMaxPhoneSocketCount;
+  static constexpr std::size_t kMappingCount = 6;
+};
+using Nat = fault_model::Nat<NatTraits>;
+using fault_model::NatDecision;
 
 // The UDP sockets of one thread's phones, and the simulated loss, delay, duplication and reordering
 // in front of them. The rules in net/event_loop.h apply.
 class AccessNetwork {
  public:
   // One more socket, which no phone uses.
-  static constexpr std::size_t kFloodSocketIndex = Nat::kSocketCount;
+  static constexpr std::size_t kFloodSocketIndex = kMaxPhoneSocketCount;
   // Stands for a phone's own TCP connection, which only delays its datagrams.
   static constexpr std::size_t kStreamSocketIndex = kFloodSocketIndex + 1;
 

@@ -17,7 +17,7 @@ void PhoneFaults::start_message_flood(const Event& event, checker::Interval inte
   const std::vector<std::uint32_t> phone_indexes = withdraw_phones(event);
   if (phone_indexes.empty()) return;
   schedule_.add_poisson_arrivals(interval, get_lane_rate(event), [this, phone_indexes](RunTime) {
-    traffic_.send_flood_uplink(state_.random.select_element(phone_indexes));
+    traffic_.send_flood_uplink(state_.random.choose_element(phone_indexes));
   });
   restore_phones_at(interval.end + kSendTimeout, phone_indexes);
 }
@@ -35,7 +35,7 @@ void PhoneFaults::send_to_unreachable(const Event& event, checker::Interval inte
     });
   }
   schedule_.add_poisson_arrivals(interval, get_lane_rate(event), [this, endpoints](RunTime) {
-    traffic_.send_flood_downlink(state_.random.select_element(endpoints));
+    traffic_.send_flood_downlink(state_.random.choose_element(endpoints));
   });
   if (state == UnreachableState::kUnresponsive) {
     restore_phones_at(interval.end + kSendTimeout, phone_indexes);

@@ -358,7 +358,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
        .rivals = request.rivals,
-       .access = {.source_ip = network_.get_ip(phone.nat.get_socket_index()),
+       .access = {.source_ip = network_.get_ip(phone.nat.get_port()),
                   .get_one_way_delay = get_one_way_delay,
                   .is_started_early = phone.client_generation == 0 && !has_had_flow},
        .identity = get_identity(current_index_),

@@ -154,10 +154,10 @@ void PhoneFleet::record_note(std::string_view text, std::string_view detail) {
 
 std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport transport) {
   if (transport == Transport::kTcp) return AccessNetwork::kStreamSocketIndex;
-  const NatTranslation translation =
+  const Nat::Translation translation =
       phones_[current_index_].nat.translate_outbound(to_nat_time(now_), proxy_index);
   if (translation.has_lost_mapping) state_.control_rates.record_lost_mapping(current_index_);
-  return translation.socket_index;
+  return translation.port;
 }
 
 bool PhoneFleet::is_offline(MonotonicTime now, std::uint32_t phone_index) const {

@@ -1,10 +1,12 @@
 #include "load/scenario/random_faults.h"
 
+#include "fault_model/seeded_random.h"
 #include "load/scenario/scenario_events.h"
-#include "load/scenario/seeded_random.h"
 
 namespace sigedge::load {
 namespace {
+
+using fault_model::SeededRandom;
 
 constexpr Duration kFaultFreeEnd = 10s;
 constexpr std::uint64_t kFaultStreamIndex = 0xffff'ffff;
@@ -22,17 +24,17 @@ constexpr std::array kRandomProxyPeers = {checker::kAllPeers, checker::kPhonePee
 constexpr double kZoneFaultProbability = 0.125;
 
 Event generate_fault(const checker::Topology& topology, SeededRandom& random) {
-  Event event{.action = random.select_element(kRandomActions)};
+  Event event{.action = random.choose_element(kRandomActions)};
   // An etcd member cannot rejoin by itself after it has lost its disk.
-  if (!event.loses_disk() && random.generate_boolean(kZoneFaultProbability)) {
+  if (!event.loses_disk() && random.generate_bernoulli(kZoneFaultProbability)) {
     event.target = fmt::format(
         "zone:{}", random.generate_index(topology.get_cell_count() * topology.zone_count));
   } else {
-    const Role role = event.loses_disk() ? Role::kStore : random.select_element(kRandomRoles);
+    const Role role = event.loses_disk() ? Role::kStore : random.choose_element(kRandomRoles);
     event.target =
         cluster::make_node_name(role, random.generate_index(topology.get_total_node_count(role)));
     if (event.action == Action::kIsolate && role == Role::kProxy) {
-      event.peers = random.select_element(kRandomProxyPeers);
+      event.peers = random.choose_element(kRandomProxyPeers);
     }
   }
   event.nodes = resolve_target(event.target, topology);

@@ -3,6 +3,7 @@
 
 #include "checker/checks/run_result.h"
 #include "checker/faults/fault_timeline.h"
+#include "fault_model/nat.h"
 #include "load/scenario/call_settings.h"
 #include "load/scenario/listener_settings.h"
 
@@ -11,6 +12,7 @@ namespace sigedge::load {
 using checker::NodeId;
 using checker::RunTime;
 using cluster::Role;
+using fault_model::NatType;
 
 inline constexpr std::array kNodeRoles = {Role::kProxy, Role::kStore, Role::kGateway,
                                           Role::kControl, Role::kListener};
@@ -93,8 +95,6 @@ struct Event {
   }
   [[nodiscard]] bool is_restart() const { return action == Action::kRestart || loses_disk(); }
 };
-
-enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };
 
 struct ClusterSettings {
   // Of each cell at time 0. Scenario::topology also counts the nodes that are added later.

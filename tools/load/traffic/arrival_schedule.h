@@ -4,9 +4,11 @@
 #include <vector>
 
 #include "checker/run_time.h"
-#include "load/scenario/seeded_random.h"
+#include "fault_model/seeded_random.h"
 
 namespace sigedge::load {
+
+using fault_model::SeededRandom;
 
 // Open-loop arrivals: their times never depend on when earlier ones were handled. Not thread-safe.
 class ArrivalSchedule {

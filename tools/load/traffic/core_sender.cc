@@ -70,7 +70,7 @@ void CoreSender::send_untracked_message(
   const std::vector<Gateway*> candidates = list_candidates(0);
   if (candidates.empty()) return;
   Connection& connection =
-      *state_.random.select_element(state_.random.select_element(candidates)->established);
+      *state_.random.choose_element(state_.random.choose_element(candidates)->established);
   connection.stream->write(make_message(connection.gateway_index));
 }
 
@@ -139,7 +139,7 @@ void CoreSender::flush_messages() {
     const std::vector<Gateway*> candidates = list_candidates(region_index);
     for (Gateway* gateway : candidates) {
       connections_by_region[region_index].push_back(
-          state_.random.select_element(gateway->established));
+          state_.random.choose_element(gateway->established));
     }
     if (!candidates.empty() && !has_core_failed(region_index, now) &&
         (connections_by_region.size() == 1 || candidates.front()->is_available)) {

@@ -162,7 +162,7 @@ Bytes TrafficSource::make_downlink_message(const MessageTag& tag, const Endpoint
 std::uint8_t TrafficSource::select_core_region(std::size_t phone_region) {
   const std::size_t region_count = state_.scenario.topology.region_count;
   if (region_count == 1 ||
-      !state_.random.generate_boolean(state_.scenario.traffic.remote_probability))
+      !state_.random.generate_bernoulli(state_.scenario.traffic.remote_probability))
     return phone_region;
   return (phone_region + 1 + state_.random.generate_index(region_count - 1)) % region_count;
 }

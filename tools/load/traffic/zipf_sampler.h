@@ -2,10 +2,12 @@
 
 #include <vector>
 
+#include "fault_model/seeded_random.h"
 #include "load/generator/lane.h"
-#include "load/scenario/seeded_random.h"
 
 namespace sigedge::load {
+
+using fault_model::SeededRandom;
 
 struct ZipfParameters {
   std::size_t phone_count = 1;

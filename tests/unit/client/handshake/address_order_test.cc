@@ -4,7 +4,7 @@
 #include <set>
 
 #include "client/client.h"
-#include "simulator/seeded_random.h"
+#include "fault_model/seeded_random.h"
 
 namespace sigedge::client {
 namespace {
@@ -27,7 +27,7 @@ TEST(AddressOrderTest, PhonesThatOneProxyRefusesSpreadOverAllOthers) {
   ClientOptions options;
   for (std::uint16_t port = 0; port < kProxyCount; ++port)
     options.proxy_addresses.push_back({.port = port});
-  simulator::SeededRandom random(1);
+  fault_model::SeededRandom random(1);
   std::map<std::pair<int, int>, int> pair_counts;
   for (int index = 0; index < kProxyCount * (kProxyCount - 1) * kPhonesPerPair; ++index) {
     HandshakeRecorder output;

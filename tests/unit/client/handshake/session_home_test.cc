@@ -3,8 +3,8 @@
 #include "client/handshake/home_selector.h"
 #include "client/handshake/token.h"
 #include "client/session.h"
+#include "fault_model/seeded_random.h"
 #include "protocol/wire/datagram.h"
-#include "simulator/seeded_random.h"
 #include "sip/message/response.h"
 #include "support/certificate_directory.h"
 #include "unit/client/plaintext_tls_engine.h"
@@ -137,7 +137,7 @@ class SessionHomeTest : public testing::Test {
   int message_count_ = 0;
   std::uint64_t message_number_ = 0;
   DatagramSealer sealer_{Direction::kDownlink, 1};
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   Session session_{
       {.proxy_addresses = {{.port = 1}}, .has_tcp_fallback = false},
       {.tls_context = test::CertificateDirectory().create_node_context(net::NodeRole::kAdmin),

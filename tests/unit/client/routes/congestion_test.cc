@@ -5,9 +5,9 @@
 #include <deque>
 
 #include "client/client.h"
+#include "fault_model/seeded_random.h"
 #include "protocol/wire/datagram.h"
 #include "simulator/scheduler.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::client {
 namespace {
@@ -158,7 +158,7 @@ class CongestionTest : public testing::TestWithParam<Duration> {
     }
   }
 
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   Bottleneck network_{.service_time = std::chrono::duration_cast<Duration>(
                           kUtilization * 1s / (2 * (kKeepalivesPerSecond + kMessagesPerSecond))),
                       .max_wait_time = GetParam()};

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "client/handshake/home_selector.h"
+#include "fault_model/seeded_random.h"
 #include "proxy/handshake/home_policy.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -98,7 +98,7 @@ class HomeTest : public testing::Test {
   }
 
   const IpAddress phone_ip_ = IpAddress::from_ipv4({198, 51, 100, 1});
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   std::vector<Cell> cells_;
   std::array<Duration, kRegionCount> round_trips_{100ms, 20ms, 180ms};
   std::set<int> dead_cells_;

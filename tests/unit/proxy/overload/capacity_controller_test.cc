@@ -8,10 +8,10 @@
 
 #include <deque>
 
+#include "fault_model/seeded_random.h"
 #include "protocol/routing/route_planner.h"
 #include "protocol/wire/frames.h"
 #include "proxy/gateways/route_allowance.h"
-#include "simulator/seeded_random.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -148,7 +148,7 @@ class CapacityTest : public testing::Test {
              scale_count(kSegmentCount, 1 - proxy.delivered_fraction)});
   }
 
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   std::optional<RoutePlanner> membership_;
   std::vector<Phone> phones_;
   int time_s_ = 0;

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "simulator/seeded_random.h"
+#include "fault_model/seeded_random.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -36,7 +36,7 @@ class KeepaliveDelayMeterTest : public testing::Test {
     return meter_.take_delay();
   }
 
-  simulator::SeededRandom random_{1};
+  fault_model::SeededRandom random_{1};
   KeepaliveDelayMeter meter_{kKeepaliveInterval};
   MonotonicTime now_{1h};
   std::vector<FlowId> flow_ids_;
