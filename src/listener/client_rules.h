@@ -1,4 +1,4 @@
-// The client-facing half of the stateless SIP proxy; docs/listener.md lists its rules. Its own Via
+// The client-facing half of the stateless SIP proxy; docs/sip.md lists its rules. Its own Via
 // and Record-Route entries exist only between client and listener, so the core sees no trace of
 // which listener a client uses (I10).
 #pragma once

@@ -1,4 +1,4 @@
-// Which work an overloaded worker admits. docs/core.md has the rules.
+// Which work an overloaded worker admits. OverloadController decides the fractions.
 #pragma once
 
 #include <array>

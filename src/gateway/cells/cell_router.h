@@ -15,8 +15,7 @@ class CellRouterOutput : public CellSenderOutput {
   virtual void resume_pushed_calls(const EndpointId& endpoint) = 0;
 };
 
-// All that a gateway worker does with other cells; docs/regions.md has the rules. It performs no
-// I/O and reads no clock.
+// All that a gateway worker does with other cells. It performs no I/O and reads no clock.
 class CellRouter {
  public:
   // `gateway_offset` is as in CellClient. The references must outlive the router.

@@ -16,7 +16,7 @@ struct PartnerCell {
   friend bool operator==(const PartnerCell&, const PartnerCell&) = default;
 };
 
-// Copies a replica's share of its cell's records to the partner (docs/regions.md). A partition's
+// Copies a replica's share of its cell's records to the partner (docs/store.md). A partition's
 // sender is its first replica that reaches the partner. It streams the records that it commits, and
 // a CopySession sends those that no stream delivered. It performs no I/O and reads no clock.
 class CopySender final : private LinkObserver {

@@ -20,7 +20,7 @@ from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 
-DERIVED_SERIAL_COUNT = 128  # Of each node, as in docs/credentials.md.
+DERIVED_SERIAL_COUNT = 128  # The serial numbers that `sigedge` can give one node.
 REVOCATION_PREFIX = "/sigedge/shared/revocation/"
 MAP_KEY = "/sigedge/shared/partition-map"
 REVOKED_FOR_EVER = json.dumps({"version": 2**61, "revoked_until_us": 2**63 - 1})

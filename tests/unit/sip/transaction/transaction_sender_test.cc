@@ -1,4 +1,4 @@
-// The table of docs/core.md for messages on a flow: each kind of message, with each outcome.
+// Who repeats a message on a flow: each kind of message, with each outcome.
 
 #include "sip/transaction/transaction_sender.h"
 
