@@ -13,8 +13,8 @@ namespace sigedge::sip {
 
 // Cancels an incoming call whose core node has failed or restarted, since no other node can relay
 // the caller's CANCEL, or whose CANCEL was lost. While the application has not answered, the
-// monitor queries that node with OPTIONS (docs/trunk.md). It performs no I/O and reads no clock. Not
-// thread-safe.
+// monitor queries that node with OPTIONS (docs/trunk.md). It performs no I/O and reads no clock.
+// Not thread-safe.
 class RingingMonitor {
  public:
   struct Request {
