@@ -197,10 +197,10 @@ class LoadWorker {
         text.remove_prefix(kPong.size());
         continue;
       }
-      const std::string_view piece =
+      const std::string_view chunk =
           text.substr(0, text.starts_with(kPong) ? kPong.size() : text.find(kPong));
-      phone.framer.append_bytes(piece);
-      text.remove_prefix(piece.size());
+      phone.framer.append_bytes(chunk);
+      text.remove_prefix(chunk.size());
       if (const auto frame = phone.framer.read_frame()) {
         handle_message(
             frame->text, [&](ByteView response) { phone.connection->send_bytes(response); },

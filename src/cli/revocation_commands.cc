@@ -48,17 +48,17 @@ Result<> report_confirmations(const cluster::Plan& plan,
 }
 
 // Returns a time by which both this machine and the cluster say that certificates have expired.
-ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
+ClusterTime find_expiry_cutoff(cluster::AdminConnection& admin) {
   constexpr Duration kMargin = 24h;  // For the clocks of proxies, and bindings in the core.
-  const ClusterTime horizon = net::read_wall_time() - kMargin;
+  const ClusterTime cutoff = net::read_wall_time() - kMargin;
   bool has_expired_entry = false;
   for (const Revocations::Bucket& bucket : admin.control.get_records().get_revocations().buckets) {
     for (const auto& batch : bucket)
-      has_expired_entry |= ClusterTime(batch->min_expiry_s * 1s) <= horizon;
+      has_expired_entry |= ClusterTime(batch->min_expiry_s * 1s) <= cutoff;
   }
   if (!has_expired_entry || !admin.control.is_connected()) return {};
   const Result<ClusterTime> now = cluster::read_cluster_time(admin, /*timeout=*/500ms);
-  return now ? std::min(horizon, *now - kMargin) : ClusterTime();
+  return now ? std::min(cutoff, *now - kMargin) : ClusterTime();
 }
 
 // Applies `changes`, and waits until the nodes confirm them.
@@ -67,7 +67,7 @@ Result<> apply_changes(const cluster::Plan& plan,
                        const cluster::ConfirmationOptions& options) {
   const bool is_revocation = changes.front().revoked_until == ClusterTime::max();
   const auto write_change = [&](cluster::AdminConnection& admin) {
-    return admin.control.write_revocations(changes, find_expiry_horizon(admin));
+    return admin.control.write_revocations(changes, find_expiry_cutoff(admin));
   };
   const auto finish_cell = [&](const cluster::Plan& cell_plan, cluster::AdminConnection& admin,
                                const cluster::Confirmation& confirmation) -> Result<> {

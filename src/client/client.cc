@@ -487,7 +487,7 @@ void Client::start_handshake(MonotonicTime now) {
 void Client::select_handshake_destinations(MonotonicTime now, HandshakeRequest& request) {
   Flow* const flow = get_newest_flow();
   const bool is_renewal = request.reason == HandshakeReason::kRenewal;
-  std::vector<Rival> attempts;
+  std::vector<ConnectionAttempt> attempts;
   if (request.stops_at_verdict()) {
     request.home_scope = HomeScope::kThisCell;
   } else if (homes_) {
@@ -509,7 +509,7 @@ void Client::select_handshake_destinations(MonotonicTime now, HandshakeRequest& 
   const Priority priority = flow != nullptr ? Priority::kNeeded : Priority::kPeriodic;
   for (std::size_t index = 1; index < attempts.size() && budget_.try_spend(now, priority);
        ++index) {
-    request.rivals.push_back(
+    request.other_attempts.push_back(
         {translate_handshake_address(attempts[index].address), attempts[index].delay});
   }
 }

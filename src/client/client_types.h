@@ -53,7 +53,7 @@ enum class HandshakeReason : std::uint8_t {
 inline constexpr Duration kVerdictTimeout = 3s;
 
 // A further proxy that a handshake connects to, `delay` after its start.
-struct Rival {
+struct ConnectionAttempt {
   SocketAddress address;
   Duration delay{};
 };
@@ -61,7 +61,7 @@ struct Rival {
 struct HandshakeRequest {
   SocketAddress proxy_address;
   // The handshake uses the first connection to be established. `proxy_address` has index 0.
-  std::vector<Rival> rivals;
+  std::vector<ConnectionAttempt> other_attempts;
   Preamble preamble;
   HandshakeReason reason{};
   Duration verdict_timeout = kVerdictTimeout;

@@ -370,7 +370,8 @@ void Session::start_race() {
   running.state.restart(
       running.request.make_preamble(make_endpoint_id(identity, handshake_options_.instance)));
   running.started_at = now_;
-  running.race.emplace(now_, list_attempts(running.request.proxy_address, running.request.rivals));
+  running.race.emplace(
+      now_, list_attempts(running.request.proxy_address, running.request.other_attempts));
   running.first_stream_id = last_stream_id_ + 1;
   last_stream_id_ += running.race->get_attempt_count();
   advance_race();

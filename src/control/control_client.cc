@@ -30,10 +30,10 @@ Result<std::shared_ptr<const net::CrlFile>> load_phone_crl(const service::NodeCo
                                                            const std::string& path,
                                                            const std::string& authority_path) {
   if (path.empty()) return std::shared_ptr<const net::CrlFile>();
-  const std::optional<NamedValues> editions =
+  const std::optional<NamedValues> revisions =
       StateFiles(config.state_directory).read_values(kCrlFileName);
   return net::CrlFile::load(path, authority_path, net::read_wall_time(),
-                            editions.value_or(NamedValues()));
+                            revisions.value_or(NamedValues()));
 }
 
 struct ControlClient::State : std::enable_shared_from_this<State> {
@@ -319,7 +319,7 @@ void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
 void ControlClient::set_phone_crl(std::shared_ptr<const net::CrlFile> crl) {
   state_->phone_crl = std::move(crl);
   if (!state_->phone_crl) return;
-  state_->files.write_values(kCrlFileName, state_->phone_crl->editions);
+  state_->files.write_values(kCrlFileName, state_->phone_crl->revisions);
   state_->publish_revocations();
 }
 
@@ -327,7 +327,7 @@ Result<> ControlClient::reload_phone_crl(const std::string& path,
                                          const std::string& authority_path) {
   if (!state_->phone_crl) return {};
   auto crl =
-      net::CrlFile::load(path, authority_path, net::read_wall_time(), state_->phone_crl->editions);
+      net::CrlFile::load(path, authority_path, net::read_wall_time(), state_->phone_crl->revisions);
   if (!crl) return crl.error();
   set_phone_crl(*std::move(crl));
   return {};

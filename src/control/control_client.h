@@ -27,7 +27,7 @@ using RecordServer = std::function<void(const RecordPeer& peer, std::string_view
 inline constexpr const char* kDrainedFileName = "drained";
 inline constexpr const char* kMapVersionMetric = "sigedge_control_map_version";
 
-// Loads `tls.phone_crl` as net::CrlFile::load() does, against the editions in `state_directory`.
+// Loads `tls.phone_crl` as net::CrlFile::load() does, against the revisions in `state_directory`.
 // Returns null if `path` is empty.
 Result<std::shared_ptr<const net::CrlFile>> load_phone_crl(const service::NodeConfig& config,
                                                            const std::string& path,

@@ -428,8 +428,8 @@ void ConnectionServer::close_connection(Connection& connection, CloseReason reas
   if (std::exchange(connection.is_closing, true)) return;
   metrics_.close_counts[static_cast<std::size_t>(reason)]->increment();
   const bool is_drained = reason == CloseReason::kDrain || reason == CloseReason::kNoGateway;
-  const bool is_orderly = reason == CloseReason::kPeer || is_drained;
-  (is_orderly ? service::log_debug : service::log_info)(
+  const bool is_graceful = reason == CloseReason::kPeer || is_drained;
+  (is_graceful ? service::log_debug : service::log_info)(
       "connection closed", {{"client", connection.source}, {"cause", cause}});
   admission_.release_connection(connection.id, proxy::hash_source(connection.source.ip));
   if (connection.identity) limiter_.remove_connection(*connection.identity);

@@ -77,9 +77,9 @@ Result<> add_list(X509_CRL& list, const std::vector<CertificatePointer>& authori
         &list, X509_CRL_get_ext_by_NID(&list, NID_issuing_distribution_point, -1)));
     key += encode_hex(ByteView(ASN1_STRING_get0_data(data), ASN1_STRING_length(data)));
   }
-  file.editions[key] =
-      std::max(file.editions[key], fmt::format("{:020}.{:020}", issued_at.time_since_epoch() / 1s,
-                                               ASN1_INTEGER_get(number.get())));
+  file.revisions[key] =
+      std::max(file.revisions[key], fmt::format("{:020}.{:020}", issued_at.time_since_epoch() / 1s,
+                                                ASN1_INTEGER_get(number.get())));
   const STACK_OF(X509_REVOKED)* const entries = X509_CRL_get_REVOKED(&list);
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
     const ASN1_INTEGER& serial =
@@ -90,7 +90,7 @@ Result<> add_list(X509_CRL& list, const std::vector<CertificatePointer>& authori
 }
 
 Result<> add_lists(const std::string& contents, const std::vector<CertificatePointer>& authorities,
-                   ClusterTime now, const CrlFile::Editions& previous, CrlFile& file) {
+                   ClusterTime now, const CrlFile::Revisions& previous, CrlFile& file) {
   const Result<std::vector<CrlPointer>> lists = parse_lists(contents);
   if (!lists) return lists.error();
   for (std::size_t index = 0; index < lists->size(); ++index) {
@@ -100,10 +100,10 @@ Result<> add_lists(const std::string& contents, const std::vector<CertificatePoi
   for (std::size_t index = 0; index < authorities.size(); ++index) {
     const std::string issuer =
         fmt::format("{:08x}", hash_issuer_name(*X509_get_subject_name(authorities[index].get())));
-    for (const auto& [key, edition] : previous) {
+    for (const auto& [key, revision] : previous) {
       // A list without a scope succeeds all of its issuer's.
-      const auto list = file.editions.find(file.editions.contains(key) ? key : issuer);
-      if (!key.starts_with(issuer) || (list != file.editions.end() && list->second >= edition))
+      const auto list = file.revisions.find(file.revisions.contains(key) ? key : issuer);
+      if (!key.starts_with(issuer) || (list != file.revisions.end() && list->second >= revision))
         continue;
       return make_error(
           "a list of authority {} is missing or older than in state_directory/phone-crl",
@@ -120,7 +120,7 @@ Result<> add_lists(const std::string& contents, const std::vector<CertificatePoi
 Result<std::shared_ptr<const CrlFile>> CrlFile::load(const std::string& path,
                                                      const std::string& authority_path,
                                                      ClusterTime now,
-                                                     const CrlFile::Editions& previous) {
+                                                     const CrlFile::Revisions& previous) {
   const Result<std::string> authority_pem = read_text_file(authority_path);
   const auto authorities =
       authority_pem ? parse_certificates(*authority_pem, authority_path) : authority_pem.error();

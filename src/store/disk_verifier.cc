@@ -76,19 +76,19 @@ Result<bool> DiskVerifier::check_peer_maps(const StoreReports& reports,
       std::ranges::all_of(disk_map_->nodes, has_answered) &&
       (etcd_map == nullptr || std::ranges::all_of(etcd_map->nodes, has_answered));
   // etcd's map matters only as that of a store which has not answered.
-  std::vector<const PartitionMap*> opposing_maps{has_every_answer ? nullptr : etcd_map};
-  for (const auto& [name, map] : peer_maps) opposing_maps.push_back(map.get());
-  std::erase_if(opposing_maps, [&](const PartitionMap* map) {
+  std::vector<const PartitionMap*> conflicting_maps{has_every_answer ? nullptr : etcd_map};
+  for (const auto& [name, map] : peer_maps) conflicting_maps.push_back(map.get());
+  std::erase_if(conflicting_maps, [&](const PartitionMap* map) {
     return map == nullptr || is_map_corroborated(*disk_map_, *map);
   });
-  // An unverified peer can have a disk of the same other cluster. A store that the opposing maps
+  // An unverified peer can have a disk of the same other cluster. A store that the conflicting maps
   // lack shows that this cluster has changed since.
   const auto corroborates_map = [&](const auto& entry) {
     const auto lists_peer = [&](const PartitionMap* map) {
       return map->find_node(entry.first).has_value();
     };
     return entry.second.map && is_map_corroborated(*disk_map_, *entry.second.map) &&
-           (entry.second.is_verified || std::ranges::none_of(opposing_maps, lists_peer));
+           (entry.second.is_verified || std::ranges::none_of(conflicting_maps, lists_peer));
   };
   const auto has_map = [](const auto& entry) { return entry.second != nullptr; };
   return std::ranges::any_of(reports, corroborates_map) ||

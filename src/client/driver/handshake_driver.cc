@@ -15,7 +15,7 @@ constexpr Duration kMaxReportedWait = 500ms;
 HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& proxy_address,
                                  HandshakeOptions options, const Preamble& preamble,
                                  ResultCallback on_result, EmulatedAccess access,
-                                 std::vector<Rival> rivals)
+                                 std::vector<ConnectionAttempt> other_attempts)
     : loop_(loop),
       on_result_(std::move(on_result)),
       access_(std::move(access)),
@@ -25,11 +25,11 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
       race_timer_(loop, [this] { open_due_streams(); }),
       wait_timer_(loop, [this] { set_waiting(false); }) {
   timeout_timer_.start_at(started_at_ + handshake_.get_timeout());
-  // A real connection opens when the emulated one would be established. Without rivals, that waits
-  // for the first flight too, which then shares a segment with the ACK.
-  std::vector<Rival> attempts = list_attempts(proxy_address, std::move(rivals));
+  // A real connection opens when the emulated one would be established. Without other attempts,
+  // that waits for the first flight too, which then shares a segment with the ACK.
+  std::vector<ConnectionAttempt> attempts = list_attempts(proxy_address, std::move(other_attempts));
   const int delay_count = attempts.size() > 1 ? 2 : 3;
-  for (Rival& attempt : attempts)
+  for (ConnectionAttempt& attempt : attempts)
     attempt.delay += delay_count * access_.get_one_way_delay(attempt.address);
   race_.emplace(started_at_, attempts);
   streams_.resize(attempts.size());

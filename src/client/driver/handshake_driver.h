@@ -30,7 +30,7 @@ class HandshakeDriver {
   // Invokes `on_result` once, after closing the socket.
   HandshakeDriver(net::EventLoop& loop, const SocketAddress& proxy_address,
                   HandshakeOptions options, const Preamble& preamble, ResultCallback on_result,
-                  EmulatedAccess access = {}, std::vector<Rival> rivals = {});
+                  EmulatedAccess access = {}, std::vector<ConnectionAttempt> other_attempts = {});
 
  private:
   void open_due_streams();

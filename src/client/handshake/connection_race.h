@@ -11,8 +11,8 @@ namespace sigedge::client {
 class ConnectionRace {
  public:
   // `attempts` must not be empty.
-  ConnectionRace(MonotonicTime now, const std::vector<Rival>& attempts) {
-    for (const Rival& attempt : attempts)
+  ConnectionRace(MonotonicTime now, const std::vector<ConnectionAttempt>& attempts) {
+    for (const ConnectionAttempt& attempt : attempts)
       attempts_.push_back({attempt.address, now + attempt.delay});
   }
 
@@ -66,10 +66,10 @@ class ConnectionRace {
   std::vector<Attempt> attempts_;
 };
 
-inline std::vector<Rival> list_attempts(const SocketAddress& proxy_address,
-                                        std::vector<Rival> rivals) {
-  rivals.insert(rivals.begin(), {proxy_address});
-  return rivals;
+inline std::vector<ConnectionAttempt> list_attempts(const SocketAddress& proxy_address,
+                                                    std::vector<ConnectionAttempt> other_attempts) {
+  other_attempts.insert(other_attempts.begin(), {proxy_address});
+  return other_attempts;
 }
 
 }  // namespace sigedge::client

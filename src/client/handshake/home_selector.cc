@@ -37,7 +37,7 @@ void HomeSelector::record_failure(bool is_overload) {
   // A phone without a network must not hold that against its region.
   if (!is_racing() || !is_online) return;
   const Attempt& attempt = attempts_[winner_index_.value_or(0)];
-  failed_address_ = attempt.rival.address;
+  failed_address_ = attempt.connection.address;
   if (is_overload || ++region_failure_count_ < kFailuresBeforeOtherRegion) return;
   avoided_id_ = attempt.region_id;
   region_failure_count_ = 0;
@@ -49,7 +49,8 @@ void HomeSelector::record_network_change() {
   is_overloaded_ = false;
 }
 
-std::vector<Rival> HomeSelector::start_race(std::span<const SocketAddress> routes, bool is_pinned) {
+std::vector<ConnectionAttempt> HomeSelector::start_race(std::span<const SocketAddress> routes,
+                                                        bool is_pinned) {
   attempts_.clear();
   winner_index_.reset();
   has_routes_ = !routes.empty();
@@ -71,9 +72,9 @@ std::vector<Rival> HomeSelector::start_race(std::span<const SocketAddress> route
   }
   // With no region left, any cell will do.
   if (attempts_.empty()) scope_ = HomeScope::kThisCell;
-  std::vector<Rival> rivals;
-  for (const Attempt& attempt : attempts_) rivals.push_back(attempt.rival);
-  return rivals;
+  std::vector<ConnectionAttempt> connections;
+  for (const Attempt& attempt : attempts_) connections.push_back(attempt.connection);
+  return connections;
 }
 
 // With two, neither a lost SYN nor a proxy that is down loses the race for the region.

@@ -26,11 +26,11 @@ class HomeSelector {
   // Starts a handshake, and returns its attempts in order of importance. If there are none, it goes
   // to a configured address. `routes` are those of a working flow, which keeps its region if
   // `is_pinned`.
-  std::vector<Rival> start_race(std::span<const SocketAddress> routes, bool is_pinned);
+  std::vector<ConnectionAttempt> start_race(std::span<const SocketAddress> routes, bool is_pinned);
 
   [[nodiscard]] HomeScope get_scope() const { return scope_; }
   [[nodiscard]] const SocketAddress& get_address(std::size_t index) const {
-    return attempts_[index].rival.address;
+    return attempts_[index].connection.address;
   }
   [[nodiscard]] bool is_racing() const { return !attempts_.empty(); }
   // Those of the latest grant or redirect. The phone's region is first, if it has one.
@@ -39,7 +39,7 @@ class HomeSelector {
  private:
   using RegionId = std::optional<std::uint32_t>;
   struct Attempt {
-    Rival rival;
+    ConnectionAttempt connection;
     RegionId region_id;
   };
 

@@ -63,9 +63,9 @@ Standing get_standing(const Route& route) {
     return Standing::kSpare;
   if (path.is_unavailable) return Standing::kUnavailable;
   if (path.is_minority()) return path.is_answering() ? Standing::kMinority : Standing::kUnproven;
-  const int doubt_count = path.timeout_count + (path.state == Path::State::kMoved ? 1 : 0);
-  if (path.state < Path::State::kMoved || doubt_count > 1) return Standing::kUnproven;
-  return doubt_count == 0 ? Standing::kWorking : Standing::kDoubtful;
+  const int suspicion_count = path.timeout_count + (path.state == Path::State::kMoved ? 1 : 0);
+  if (path.state < Path::State::kMoved || suspicion_count > 1) return Standing::kUnproven;
+  return suspicion_count == 0 ? Standing::kWorking : Standing::kSuspect;
 }
 
 RouteIndexes rank_routes(const RouteTable& routes) {

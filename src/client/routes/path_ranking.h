@@ -12,7 +12,7 @@ using RouteIndexes = absl::InlinedVector<std::uint8_t, 16>;
 // In order of preference.
 enum class Standing : std::uint8_t {
   kWorking,
-  kDoubtful,  // It worked until one timeout or a change of address.
+  kSuspect,   // It worked until one timeout or a change of address.
   kMinority,  // It answers, but its proxy reaches fewer than half of the zones.
   kUnproven,
   kSpare,

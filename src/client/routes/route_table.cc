@@ -42,9 +42,9 @@ void RouteTable::apply_route_list(const RouteList& routes) {
     const Route* existing = find_route(entry.proxy_id);
     Route& route = merged.routes_.emplace_back(existing != nullptr ? *existing : Route{entry});
     route.is_in_other_cell = false;
-    const bool is_news = std::exchange(route.listed_epoch, entry.epoch) != entry.epoch;
-    if (is_news || route.entry.epoch == entry.epoch) route.set_address(entry.address);
-    if (!is_news || route.entry.epoch == entry.epoch) continue;
+    const bool is_new_epoch = std::exchange(route.listed_epoch, entry.epoch) != entry.epoch;
+    if (is_new_epoch || route.entry.epoch == entry.epoch) route.set_address(entry.address);
+    if (!is_new_epoch || route.entry.epoch == entry.epoch) continue;
     route.entry.epoch = entry.epoch;
     route.min_echo = 0;
     // The plan took this route for open, so its proxy has yet to admit it.

@@ -133,22 +133,22 @@ std::vector<std::string> make_revocation_batches(const Revocations& revocations,
     if (!has_change() && std::ranges::none_of(bucket, needs_rewrite)) continue;
 
     std::vector<RevocationEntry> entries;
-    std::uint32_t horizon_s = 0;
+    std::uint32_t cutoff_s = 0;
     for (const auto& batch : bucket) {
       batch->append_entries({}, entries);
-      horizon_s = std::max(horizon_s, batch->horizon_s);
+      cutoff_s = std::max(cutoff_s, batch->cutoff_s);
     }
     for (const RevocationEntry& entry : entries) {
-      if (entry.expiry_s <= now_s) horizon_s = std::max(horizon_s, entry.expiry_s);
+      if (entry.expiry_s <= now_s) cutoff_s = std::max(cutoff_s, entry.expiry_s);
     }
-    std::erase_if(entries, [&](const auto& entry) { return entry.expiry_s <= horizon_s; });
-    // A change takes effect even if a wrong clock has set the horizon.
+    std::erase_if(entries, [&](const auto& entry) { return entry.expiry_s <= cutoff_s; });
+    // A change takes effect even if a wrong clock has set the cutoff.
     for (; has_change(); ++change) {
       entries.push_back(*change);
-      entries.back().expiry_s = std::max(change->expiry_s, horizon_s + 1);
+      entries.back().expiry_s = std::max(change->expiry_s, cutoff_s + 1);
     }
     join_entries(entries);
-    batches.push_back(RevocationBatch::encode(index, entries, horizon_s));
+    batches.push_back(RevocationBatch::encode(index, entries, cutoff_s));
   }
   return batches;
 }

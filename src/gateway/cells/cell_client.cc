@@ -244,14 +244,14 @@ void CellClient::update_peer(MonotonicTime now, CellId cell, Peer& peer) {
 }
 
 void CellClient::open_next_link(MonotonicTime now, CellId cell, Peer& peer, const Link* best_link) {
-  const bool is_ideal = best_link != nullptr && best_link->is_ideal();
+  const bool is_optimal = best_link != nullptr && best_link->is_optimal();
   Duration interval = best_link != nullptr ? kReplacementInterval : kReconnectingInterval;
   if (peer.state == CellState::kConnecting) interval = kConnectingInterval;
   if (now < peer.attempted_at + interval) return;
 
   const std::vector<CellNode>& gateways = map_->find_cell(cell)->gateways;
   // Returning to the first choice keeps the workers spread over the gateways.
-  const std::size_t rank_count = std::min(gateways.size(), is_ideal ? best_link->rank : SIZE_MAX);
+  const std::size_t rank_count = std::min(gateways.size(), is_optimal ? best_link->rank : SIZE_MAX);
   for (std::size_t count = 0; count < rank_count; ++count) {
     const std::size_t rank = peer.next_rank++ % rank_count;
     if (std::ranges::count(peer.links, rank, &Link::rank) != 0) continue;

@@ -86,7 +86,7 @@ class CellClient {
     Requests requests;
 
     [[nodiscard]] bool is_usable() const { return status && !is_overdue; }
-    [[nodiscard]] bool is_ideal() const {
+    [[nodiscard]] bool is_optimal() const {
       return is_usable() && status->is_preferred && status->core_reach == CoreReach::kAllNodes;
     }
   };

@@ -98,10 +98,10 @@ void RequestQueue::submit_phone_message(MonotonicTime now, const UplinkMessage& 
       sip::get_message_priority(sip::parse_message(to_string_view(message.content)));
   const IdentityHash identity = hash_identity(message.identity);
   const WorkClass work_class = classifier_.classify_message(now, identity, priority);
-  const bool has_evaded_level = priority != MessagePriority::kNormal &&
-                                controller_.get_level().queue_delay >
-                                    2 * controller_.get_max_delay() + kMaxPhoneRequestOvershoot;
-  if (has_evaded_level ||
+  const bool has_bypassed_level = priority != MessagePriority::kNormal &&
+                                  controller_.get_level().queue_delay >
+                                      2 * controller_.get_max_delay() + kMaxPhoneRequestOvershoot;
+  if (has_bypassed_level ||
       try_push_entry(
           {PhoneRequest{message, std::string(message.identity), copy_bytes(message.content)},
            identity, message.content.size(), now, work_class}) == nullptr) {

@@ -42,9 +42,9 @@ bool is_absent(const EndpointState& state, ProxyId proxy_id) {
   return state.search && absl::c_linear_search(state.search->absent_proxies, proxy_id);
 }
 
-bool are_all_doubtful(const SearchState& search, const ProxyIdList& proxies) {
+bool are_all_suspect(const SearchState& search, const ProxyIdList& proxies) {
   return std::ranges::all_of(proxies, [&](ProxyId proxy_id) {
-    return absl::c_linear_search(search.doubtful_proxies, proxy_id);
+    return absl::c_linear_search(search.suspect_proxies, proxy_id);
   });
 }
 
@@ -136,11 +136,11 @@ void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoi
   state.revocation_version = get_trunks(endpoint).get_revocation_version();
 }
 
-bool EndpointLocator::record_doubt(MonotonicTime now, const EndpointId& endpoint,
-                                   ProxyId proxy_id) {
+bool EndpointLocator::record_suspect(MonotonicTime now, const EndpointId& endpoint,
+                                     ProxyId proxy_id) {
   SearchState& search = get_search_state(get_state(now, endpoint));
-  append_unique(search.doubtful_proxies, proxy_id);
-  return are_all_doubtful(search, rank_proxies(now, endpoint).proxies);
+  append_unique(search.suspect_proxies, proxy_id);
+  return are_all_suspect(search, rank_proxies(now, endpoint).proxies);
 }
 
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
@@ -154,7 +154,7 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
       should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount);
   const ProxyIdList candidates = rank_proxies(now, endpoint).proxies;
   // A phone that has left all of its candidates is found only by a search.
-  const bool is_speculative = !are_all_doubtful(search, candidates);
+  const bool is_speculative = !are_all_suspect(search, candidates);
   FairRateLimiter& limiter = is_speculative ? speculative_limiter_ : full_search_limiter_;
   if (!candidates.empty() && !limiter.try_acquire(now, identity, query_count)) return;
   const bool is_full =

@@ -15,8 +15,8 @@ namespace sigedge::gateway {
 
 // Exists only for an endpoint that a proxy has lacked, or whose routes have all timed out.
 struct SearchState {
-  ProxyIdList absent_proxies;    // Recently reported that they have no flow of the endpoint.
-  ProxyIdList doubtful_proxies;  // Reported a flow whose phone may no longer use them.
+  ProxyIdList absent_proxies;   // Recently reported that they have no flow of the endpoint.
+  ProxyIdList suspect_proxies;  // Reported a flow whose phone may no longer use them.
   MonotonicTime absence_expires_at;
   MonotonicTime last_search_at;
   MonotonicTime next_search_at;
@@ -84,8 +84,8 @@ class EndpointLocator {
   // Returns the usable candidates, ordered by the health of their trunks.
   RankedProxies rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
-  // Returns whether no candidate is left without a doubt.
-  bool record_doubt(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
+  // Returns whether every candidate is suspect.
+  bool record_suspect(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);
   // Returns how many proxies it has asked. Requires a number from kFirstCellQueryNumber upward.
   std::size_t send_queries(MonotonicTime now, const PresenceQuery& query, QueryScope scope);

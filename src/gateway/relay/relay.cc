@@ -418,7 +418,7 @@ void Relay::handle_presence(ProxyId proxy_id, PresenceReport report) {
     return output_.report_presence(report.query_number, report.is_present);
   }
   if (report.is_present && report.query_number == 0) {
-    if (locator_.record_doubt(now_, endpoint, proxy_id)) {
+    if (locator_.record_suspect(now_, endpoint, proxy_id)) {
       output_.report_search(sender_.get_last_pending_number(endpoint));
     }
     return sender_.skip_route(now_, endpoint, proxy_id);

@@ -50,11 +50,11 @@ void join_entries(std::vector<RevocationEntry>& entries) {
 
 std::string RevocationBatch::encode(std::uint8_t bucket_index,
                                     std::span<const RevocationEntry> entries,
-                                    std::uint32_t horizon_s) {
+                                    std::uint32_t cutoff_s) {
   Bytes bytes = copy_bytes(to_byte_view(kBatchLabel));
   ByteWriter writer(bytes);
   writer.write_u8(bucket_index);
-  writer.write_u32(horizon_s);
+  writer.write_u32(cutoff_s);
   for (const RevocationEntry& entry : entries) {
     writer.write_bytes(make_entry_prefix(entry.identity, entry.certificate_tag));
     writer.write_u8(entry.serial.size());
@@ -76,7 +76,7 @@ Result<std::shared_ptr<const RevocationBatch>> RevocationBatch::parse(std::strin
   ByteReader reader(to_byte_view(batch->bytes));
   if (to_string_view(reader.read_bytes(kBatchLabel.size())) != kBatchLabel) reader.set_failed();
   batch->bucket_index = reader.read_u8();
-  batch->horizon_s = reader.read_u32();
+  batch->cutoff_s = reader.read_u32();
   const std::size_t trailer_size = has_signature ? kSignatureSize : 0;
   for (std::optional<RevocationEntry> previous; reader.peek_remaining().size() > trailer_size;) {
     batch->offsets_.push_back(batch->bytes.size() - reader.peek_remaining().size());
@@ -110,11 +110,11 @@ void RevocationBatch::append_entries(ByteView prefix, std::vector<RevocationEntr
 }
 
 bool RevocationBatch::covers(const RevocationBatch& other) const {
-  return other.horizon_s <= horizon_s && std::ranges::all_of(other.offsets_, [&](auto offset) {
+  return other.cutoff_s <= cutoff_s && std::ranges::all_of(other.offsets_, [&](auto offset) {
            const RevocationEntry entry = other.read_entry(offset);
            std::vector<RevocationEntry> own_entries;
            append_entries(make_entry_prefix(entry.identity, entry.certificate_tag), own_entries);
-           return entry.expiry_s <= horizon_s ||
+           return entry.expiry_s <= cutoff_s ||
                   std::ranges::any_of(own_entries, [&](const RevocationEntry& own) {
                     return own.serial == entry.serial && own.get_rank() >= entry.get_rank() &&
                            own.expiry_s >= entry.expiry_s;

@@ -1,11 +1,11 @@
 // The unit in which revocations are signed, stored and sent (journal/1120-revocation-batches.md).
 //
-//   batch   "sigedge revocations 1", u8 bucket, u32 horizon, entries in key order, 64 bytes of
+//   batch   "sigedge revocations 1", u8 bucket, u32 cutoff, entries in key order, 64 bytes of
 //           signature
 //   entry   12 bytes of identity hash, u32 certificate tag, u8 size and serial number, u64 version,
 //           u64 revoked_until, u32 expiry
 //
-// Expiry and horizon are Unix times in seconds. A batch omits what expired up to its horizon.
+// Expiry and cutoff are Unix times in seconds. A batch omits what expired up to its cutoff.
 #pragma once
 
 #include <memory>
@@ -55,7 +55,7 @@ class RevocationBatch {
 
   // Returns a batch without its signature. `entries` are joined.
   static std::string encode(std::uint8_t bucket_index, std::span<const RevocationEntry> entries,
-                            std::uint32_t horizon_s = 0);
+                            std::uint32_t cutoff_s = 0);
   // It does not verify the signature. `id` identifies the record that has the batch.
   static Result<std::shared_ptr<const RevocationBatch>> parse(std::string bytes, std::uint64_t id,
                                                               bool has_signature);
@@ -69,7 +69,7 @@ class RevocationBatch {
   std::uint64_t id = 0;
   bool has_signature = false;  // Otherwise it was converted from a record of an earlier release.
   std::uint8_t bucket_index = 0;
-  std::uint32_t horizon_s = 0;
+  std::uint32_t cutoff_s = 0;
   std::uint32_t min_expiry_s = UINT32_MAX;
   std::uint64_t max_version = 0;
 

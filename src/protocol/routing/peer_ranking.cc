@@ -60,8 +60,9 @@ void PeerRanking::demote_slow_peers(MonotonicTime now, std::span<Peer* const> pe
       continue;
     }
     if (peer->rank == PeerRank::kPreferred) {
-      const bool has_relapsed = peer->held_until > now - kMaxHoldTime;
-      peer->hold_time = has_relapsed ? std::min(2 * peer->hold_time, kMaxHoldTime) : kMinHoldTime;
+      const bool was_recently_held = peer->held_until > now - kMaxHoldTime;
+      peer->hold_time =
+          was_recently_held ? std::min(2 * peer->hold_time, kMaxHoldTime) : kMinHoldTime;
     }
     peer->rank = PeerRank::kSlow;
     peer->held_until = now + peer->hold_time;

@@ -15,7 +15,7 @@ using Candidates = Placement::Candidates;
 
 // Moving a route that works gains a phone nothing, so its probability is lower by this much than a
 // third route's.
-constexpr double kMoveHandicap = 0.375;
+constexpr double kMovePenalty = 0.375;
 
 bool has_zone(const Candidates& candidates, std::uint16_t zone_index) {
   return std::ranges::count(candidates, zone_index, &Candidate::zone_index) != 0;
@@ -60,8 +60,8 @@ Candidates select_routes(const Candidates& ranked, std::size_t target_count,
     } else if (!is_preferred || (new_count != 0 && open_count != 0)) {
       return false;
     }
-    const double handicap = need == RouteNeed::kSecond ? 0 : 1 + (is_complete ? kMoveHandicap : 0);
-    return request.draw < level - handicap &&
+    const double penalty = need == RouteNeed::kSecond ? 0 : 1 + (is_complete ? kMovePenalty : 0);
+    return request.draw < level - penalty &&
            (!request.try_admit_route || request.try_admit_route(candidate.proxy_id, need));
   };
 

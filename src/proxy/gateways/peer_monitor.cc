@@ -14,7 +14,7 @@ constexpr Duration kLossConfirmationDelay = 250ms;
 // After a late heartbeat.
 constexpr Duration kReliabilityDelay = 8s;
 // The phones that a proxy has evicted ask for routes again in their next rounds.
-constexpr Duration kCautionTime = 90s;
+constexpr Duration kSaturationHoldTime = 90s;
 // Of a lost proxy that is no member. Phones then drop it because no plan lists it.
 constexpr Duration kPeerLifetime = 10min;
 
@@ -75,7 +75,7 @@ void PeerMonitor::update_peers(MonotonicTime now) {
   }
   if (std::ranges::any_of(capacities_,
                           [](const auto& entry) { return entry.second.is_evicting(); })) {
-    cautious_until_ = now + kCautionTime;
+    saturation_held_until_ = now + kSaturationHoldTime;
   }
   const bool has_complete_report = std::ranges::any_of(
       reporters_, [&](const auto& entry) { return entry.second.complete_at <= now; });
@@ -109,7 +109,8 @@ bool PeerMonitor::try_admit_route(MonotonicTime now, ProxyId proxy_id, std::size
   const RouteCapacity capacity = get_capacity(proxy_id);
   const RouteCapacity own_capacity = get_capacity(own_id_);
   Peer& peer = peers_[proxy_id];
-  if (!capacity.is_rate_measured && (now >= cautious_until_ || peer.joined_at > now - kCautionTime))
+  if (!capacity.is_rate_measured &&
+      (now >= saturation_held_until_ || peer.joined_at > now - kSaturationHoldTime))
     return true;
   const std::uint16_t route_rate = own_capacity.is_evicting()
                                        ? std::min(capacity.route_rate, own_capacity.route_rate)

@@ -67,7 +67,7 @@ class PeerMonitor {
   std::map<ProxyId, RouteCapacity> capacities_;
   std::set<ProxyId> lost_ids_;
   std::shared_ptr<const RoutePlanner> route_planner_;
-  MonotonicTime cautious_until_;  // Some proxy was saturated recently.
+  MonotonicTime saturation_held_until_;  // Some proxy was saturated recently.
   bool is_planner_outdated_ = true;
   bool is_link_unreliable_ = false;
 };

@@ -64,9 +64,10 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
   keepalive_delay_ = sample.keepalive_delay.value_or(keepalive_delay_ / 2);
   const bool has_queue =
       std::max(sample.trunk_delay.value_or(Duration()), keepalive_delay_) > kMaxQueueDelay;
-  const bool is_strained =
+  const bool is_sample_saturated =
       (has_loss || has_queue || sample.is_worker_overloaded) && rate >= kMinSaturatedRate;
-  const bool is_saturated = std::exchange(was_strained_, is_strained) && is_strained;
+  const bool is_saturated =
+      std::exchange(was_sample_saturated_, is_sample_saturated) && is_sample_saturated;
   // A pause of the process is one sample, and must not count for its whole length.
   const double step_s = std::min(elapsed_s, 2.0);
   // The link may have been idle in the part of a sample after its queue drained.
@@ -88,7 +89,7 @@ void CapacityController::add_sample(Duration elapsed, const LoadSample& sample) 
     const double min_level = is_opening && !has_queue ? kMinProbability : 1;
     level_ = level_ > 2 ? 2 : std::max(level_ - kLevelStep, std::min(level_, min_level));
     if (keepalive_delay_ > kMaxQueueDelay) level_ = std::min(level_, 1.0);
-  } else if (!is_strained) {
+  } else if (!is_sample_saturated) {
     level_ = level_ < 2 ? std::min(level_ + kLevelStep, 2.0) : kMaxLevel;
   }
   level_ = std::min(level_, steady_utilization < kFullUtilization ? kMaxLevel : 2);

@@ -58,7 +58,7 @@ class CapacityController {
   double max_rate_ = 0;
   double saturated_rate_ = 0;    // The value of `max_rate_` at the latest saturation.
   double saturated_time_s_ = 0;  // Since the capacity was last unknown.
-  bool was_strained_ = false;
+  bool was_sample_saturated_ = false;
   bool has_long_queue_ = false;  // At the latest saturation.
   Duration keepalive_delay_{};
 

@@ -13,7 +13,7 @@ constexpr Duration kMinStartDelay = 600ms;
 constexpr Duration kMaxStartDelay = 2s;
 // A proxy asks every 500 ms while it gets no time. Requests that waited arrive together.
 constexpr Duration kMinRepeatInterval = 400ms;
-// How long wall clocks that are in doubt wait for further stores.
+// How long ambiguous wall clocks wait for further stores.
 constexpr Duration kWallClockTimeout = 60s;
 constexpr Duration kEstablishedAge = 1h;
 // A time that every store has had for this long gets kEstablishedAge.
@@ -149,12 +149,12 @@ void StoreClock::start_time(MonotonicTime now) {
   const bool awaits_proxy = std::ranges::any_of(
       samples_, [&](const auto& entry) { return awaits_repetition(entry.second); });
   const bool has_waited = now - stepped_at_ >= (awaits_proxy ? kMaxStartDelay : kMinStartDelay);
-  const Duration doubt_period =
-      measure_period(now, !running && wall_clock && !wall_clock->is_decisive, disputed_since_);
+  const Duration ambiguity_period =
+      measure_period(now, !running && wall_clock && !wall_clock->is_decisive, conflict_since_);
   if (running && (has_waited || has_majority(readings, running->offset))) {
     set_time(now, running->offset, running->origin);
   } else if (wall_clock && has_waited &&
-             (wall_clock->is_decisive || doubt_period >= kWallClockTimeout)) {
+             (wall_clock->is_decisive || ambiguity_period >= kWallClockTimeout)) {
     const bool is_correction =
         stored_time_.is_correction || tracker_.get_generation().vote < generation_number_;
     const Duration age = is_correction ? kEstablishedAge : 0s;
@@ -166,18 +166,18 @@ void StoreClock::start_time(MonotonicTime now) {
 // Rules 5, 7 and 8.
 void StoreClock::follow_other_clocks(MonotonicTime now) {
   const Readings readings = list_readings(now);
-  const auto is_dissenting_store = [&](const Reading& reading) {
+  const auto is_disagreeing_store = [&](const Reading& reading) {
     return reading.is_store && !do_clocks_agree(reading.offset, offset_);
   };
-  const bool is_disputed =
-      !has_majority(readings, offset_) && std::ranges::any_of(readings, is_dissenting_store);
-  const Duration dispute_period = measure_period(now, is_disputed, disputed_since_);
+  const bool has_conflict =
+      !has_majority(readings, offset_) && std::ranges::any_of(readings, is_disagreeing_store);
+  const Duration conflict_period = measure_period(now, has_conflict, conflict_since_);
 
   std::optional<Reading> next =
       select_reading(readings, [&](const Reading& reading) { return is_outranked(now, reading); });
-  if (!next && is_disputed) {
+  if (!next && has_conflict) {
     next = select_reading(readings, [](const Reading& reading) { return reading.is_store; });
-    if (!has_majority(readings, next->offset) && dispute_period < kProxySampleLifetime) return;
+    if (!has_majority(readings, next->offset) && conflict_period < kProxySampleLifetime) return;
   }
   if (next && !do_clocks_agree(next->offset, offset_)) set_time(now, next->offset, next->origin);
 }
@@ -185,12 +185,12 @@ void StoreClock::follow_other_clocks(MonotonicTime now) {
 // Rules 6 and 7: clocks that agree share their earliest origin, and the stores' median.
 void StoreClock::update_agreement(MonotonicTime now, const Readings& readings) {
   std::vector<Duration> offsets;
-  bool is_opposed = false;
+  bool has_disagreeing_store = false;
   for (const Reading& reading : readings) {
     const bool agrees = do_clocks_agree(reading.offset, offset_);
     if (agrees) origin_ = std::min(*origin_, reading.origin);
     if (agrees && reading.is_store) offsets.push_back(reading.offset);
-    is_opposed |= !agrees && reading.is_store;
+    has_disagreeing_store |= !agrees && reading.is_store;
   }
   std::ranges::sort(offsets);
   offset_ = std::clamp(offset_, offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
@@ -199,7 +199,7 @@ void StoreClock::update_agreement(MonotonicTime now, const Readings& readings) {
   if (measure_period(now, is_unanimous, unanimous_since_) >= kUnanimityPeriod)
     origin_ = std::min(*origin_, get_time(now) - kEstablishedAge);
   is_confirmed_ = offsets.size() >= get_majority_size();
-  if (is_confirmed_ || is_opposed) return;
+  if (is_confirmed_ || has_disagreeing_store) return;
   NodeSet nodes;
   for (std::size_t node = 0; node < get_map().nodes.size(); ++node) {
     const auto sample = samples_.find(get_map().nodes[node].name);
@@ -214,7 +214,7 @@ void StoreClock::set_time(MonotonicTime now, Duration offset, std::optional<Clus
   offset_ = offset;
   origin_ = origin;
   stepped_at_ = now;
-  disputed_since_ = unanimous_since_ = std::nullopt;
+  conflict_since_ = unanimous_since_ = std::nullopt;
   is_confirmed_ = false;
   // The other stores may yield to the new time, so their last replies must not outvote it.
   std::erase_if(samples_, [&](const auto& entry) {

@@ -108,7 +108,7 @@ class StoreClock {
   std::optional<ClusterTime> origin_;
   MonotonicTime stepped_at_;
   // Since when the stores have differed without a majority, and since when all have agreed.
-  std::optional<MonotonicTime> disputed_since_;
+  std::optional<MonotonicTime> conflict_since_;
   std::optional<MonotonicTime> unanimous_since_;
   bool is_confirmed_ = false;
 };

@@ -34,7 +34,7 @@ void ClockChecker::check_clocks() {
   }
 }
 
-const Host* ClockChecker::find_dissenting_host() {
+const Host* ClockChecker::find_disagreeing_host() {
   const Duration common_error = get_common_error();
   for (const Role role : {Role::kStore, Role::kProxy}) {
     for (const Host* host : world_.list_active_hosts(role)) {

@@ -17,7 +17,7 @@ class ClockChecker {
   // Call it first before any fault, and then at least every 100 ms. Throws a Violation.
   void check_clocks();
   // Returns a node that has no time or another than the first store, or null.
-  const Host* find_dissenting_host();
+  const Host* find_disagreeing_host();
   // Returns the first store's time minus the true time.
   Duration get_common_error();
 

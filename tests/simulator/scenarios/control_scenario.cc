@@ -44,12 +44,12 @@ void run_control_faults(World& world, FaultInjector& injector) {
 
   ClockChecker& checker = world.clock_checker;
   const auto has_converged = [&] {
-    return checker.find_dissenting_host() == nullptr &&
+    return checker.find_disagreeing_host() == nullptr &&
            (parameters.clock_history == ClockHistory::kFrozenStore ||
             store::do_clocks_agree(checker.get_common_error(), 0s));
   };
   if (!run_with_clock_checks(world, kConvergenceTimeout, has_converged)) {
-    const Host* const host = checker.find_dissenting_host();
+    const Host* const host = checker.find_disagreeing_host();
     throw Violation("time", "{} has a wrong time or none {} s after the last fault",
                     host != nullptr ? host->name : "every node", kConvergenceTimeout / 1s);
   }

@@ -242,8 +242,8 @@ TEST_F(RegionsTest, FlowWithoutCopyMustBeReplacedAfterItsSilenceTimeout) {
   lose_message(176s, 0);
   EXPECT_THAT(judge_messages(), name_lost_message("uplink message of phone 0 at 176.000 s"));
   EXPECT_THAT(finish_run(now), testing::Contains(HasSubstr("expected at most 165.0 s")));
-  EXPECT_THAT(routes.list_cell_blackouts(0), ElementsAre(Interval{10s, 45s}));
-  EXPECT_THAT(routes.list_cell_blackouts(1), IsEmpty());
+  EXPECT_THAT(routes.list_cell_outages(0), ElementsAre(Interval{10s, 45s}));
+  EXPECT_THAT(routes.list_cell_outages(1), IsEmpty());
 }
 
 TEST_F(RegionsTest, NewPhoneOfLostCellMustGetAFlowElsewhere) {

@@ -130,7 +130,7 @@ TEST(CallTest, LostCellExcusesOnlyRequestsToAPhoneWithoutARoute) {
   lost_bye.failure = std::exchange(lost_bye.unanswered_request, "");
   const auto has_violation = [&](std::vector<checker::Interval> caller,
                                  std::vector<checker::Interval> callee) {
-    lost_bye.cell_blackouts = {std::move(caller), std::move(callee)};
+    lost_bye.cell_outages = {std::move(caller), std::move(callee)};
     return !judge_history(lost_bye).violations.empty();
   };
   EXPECT_FALSE(has_violation({}, {{30s, 33s}}));
@@ -140,7 +140,7 @@ TEST(CallTest, LostCellExcusesOnlyRequestsToAPhoneWithoutARoute) {
 
 TEST(CallTest, CallerOfLostCellHas5sToReachThePartner) {
   checker::CallHistory history = run_call(deliver_copies("BYE", 1));
-  history.cell_blackouts.front() = {{5s, 20s}};
+  history.cell_outages.front() = {{5s, 20s}};
   history.rang_at += 6s;
   EXPECT_THAT(judge_history(history).violations, IsEmpty());
   history.rang_at += 1ms;

@@ -56,9 +56,8 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
             .may_fail = true,
             .may_reach_two_core_nodes = may_change_core_node};
   }
-  if (std::ranges::any_of(
-          call.cell_blackouts[call.failed_receiver_index],
-          [&](const Interval& blackout) { return blackout.overlaps(transaction); })) {
+  if (std::ranges::any_of(call.cell_outages[call.failed_receiver_index],
+                          [&](const Interval& outage) { return outage.overlaps(transaction); })) {
     return {.name = "to_phone_of_lost_cell",
             .may_fail = true,
             .may_stay_open =
@@ -106,9 +105,9 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
 
 // Returns how long the INVITE waited for the caller to reach the other cell, up to P2's bound.
 Duration measure_move_time(const CallHistory& call) {
-  for (const Interval& blackout : call.cell_blackouts.front()) {
-    if (blackout.overlaps({call.placed_at, call.placed_at}))
-      return std::min(blackout.end - call.placed_at, kDeliveryBound);
+  for (const Interval& outage : call.cell_outages.front()) {
+    if (outage.overlaps({call.placed_at, call.placed_at}))
+      return std::min(outage.end - call.placed_at, kDeliveryBound);
   }
   return 0s;
 }

@@ -22,7 +22,7 @@ struct CallHistory {
   CalleeState callee_state = CalleeState::kOnline;
   std::vector<Interval> link_outages;  // Of either party, unless it is never online.
   // Of the caller and the callee: the periods without a route after the loss of a cell.
-  std::array<std::vector<Interval>, 2> cell_blackouts;
+  std::array<std::vector<Interval>, 2> cell_outages;
   Duration caller_delay{};  // One way, as is `callee_delay`.
   Duration callee_delay{};
   Duration

@@ -76,7 +76,7 @@ void RouteLedger::record_flow_end(std::uint32_t phone_index, RunTime now) {
   phone = {.applied_change_count = phone.applied_change_count,
            .cells = phone.cells,
            .was_complete = phone.was_complete,
-           .has_open_blackout = phone.has_open_blackout};
+           .has_open_route_outage = phone.has_open_route_outage};
 }
 
 void RouteLedger::record_uplink(std::uint32_t phone_index, RunTime now, std::uint16_t proxy_index,
@@ -190,12 +190,12 @@ void RouteLedger::finish_run(RunTime now) {
   }
 }
 
-std::vector<Interval> RouteLedger::list_cell_blackouts(std::uint32_t phone_index) {
+std::vector<Interval> RouteLedger::list_cell_outages(std::uint32_t phone_index) {
   update_phone(phone_index, now_);
   std::vector<Interval> intervals;
-  for (const Blackout& blackout : blackouts_[phone_index]) {
-    const auto [start, end] = blackout.interval;
-    if (const CellTimeline* const cell = find_other_cell(blackout))
+  for (const RouteOutage& outage : route_outages_[phone_index]) {
+    const auto [start, end] = outage.interval;
+    if (const CellTimeline* const cell = find_other_cell(outage))
       intervals.push_back({start, std::min(end, cell->compute_second_route_deadline(start))});
   }
   return intervals;
@@ -203,7 +203,7 @@ std::vector<Interval> RouteLedger::list_cell_blackouts(std::uint32_t phone_index
 
 RunTime RouteLedger::find_route_loss_time(std::uint32_t phone_index, RunTime now) {
   const PhoneState& phone = update_phone(phone_index, now);
-  if (phone.has_open_blackout) return blackouts_[phone_index].back().interval.start;
+  if (phone.has_open_route_outage) return route_outages_[phone_index].back().interval.start;
   return phone.route_count == 0 ? phone.repair_start : now;
 }
 
@@ -218,10 +218,10 @@ bool RouteLedger::has_kept_route(std::uint32_t phone_index, RunTime now) {
 std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, Direction direction,
                                                      RunTime scheduled_at) {
   update_phone(phone_index, now_);
-  if (const auto entry = blackouts_.find(phone_index); entry != blackouts_.end()) {
+  if (const auto entry = route_outages_.find(phone_index); entry != route_outages_.end()) {
     const Interval flight{scheduled_at, scheduled_at + kDeliveryBound};
-    for (const Blackout& blackout : entry->second) {
-      if (const auto exemption = find_exemption(blackout, direction, flight)) return exemption;
+    for (const RouteOutage& outage : entry->second) {
+      if (const auto exemption = find_exemption(outage, direction, flight)) return exemption;
     }
   }
   if (are_routes_overloaded(phone_index, get_overload_window(scheduled_at)))
@@ -312,7 +312,7 @@ void RouteLedger::apply_next_change(std::uint32_t phone_index) {
   judge_repair(phone_index, change.time);
   if (!phone.is_overdue && change.time > phone.repair_start) start_repair(phone, change.time);
   if (!change.is_failure() || phone.route_count == previous_count) return;
-  if (phone.route_count == 0 && !phone.is_overdue) add_blackout(phone_index, change.time);
+  if (phone.route_count == 0 && !phone.is_overdue) add_route_outage(phone_index, change.time);
   if (get_repair_goal(phone.route_count) != get_repair_goal(previous_count) ||
       phone.repair_event == kNoIndex) {
     phone.repair_event = phone.route_count < topology_.route_count ? applied.event_index : kNoIndex;
@@ -362,11 +362,11 @@ void RouteLedger::update_route_count(std::uint32_t phone_index, RunTime now,
   phone.route_count = count;
   phone.awaits_uplink = count == 0 && cause == kLostMapping;
   if (count == 0) phone.has_kept_route = false;
-  if (count > 0 && phone.has_open_blackout) {
-    phone.has_open_blackout = false;
-    Interval& blackout = blackouts_[phone_index].back().interval;
-    blackout.end = now;
-    if (phone.cells.is_guest()) record_.cells.admission_times.add_value(now - blackout.start);
+  if (count > 0 && phone.has_open_route_outage) {
+    phone.has_open_route_outage = false;
+    Interval& outage = route_outages_[phone_index].back().interval;
+    outage.end = now;
+    if (phone.cells.is_guest()) record_.cells.admission_times.add_value(now - outage.start);
   }
   if (count >= topology_.get_possible_route_count()) {
     phone.has_kept_route = true;
@@ -461,42 +461,41 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
                          to_seconds(deadline - start))});
 }
 
-void RouteLedger::add_blackout(std::uint32_t phone_index, RunTime now) {
+void RouteLedger::add_route_outage(std::uint32_t phone_index, RunTime now) {
   PhoneState& phone = phones_[phone_index];
-  Blackout blackout{.interval = {now},
-                    .listed_proxies = phone.listed_proxies,
-                    .cells = phone.cells,
-                    .established_at = phone.established_at};
+  RouteOutage outage{.interval = {now},
+                     .listed_proxies = phone.listed_proxies,
+                     .cells = phone.cells,
+                     .established_at = phone.established_at};
   for (const Route& route : phone.routes) {
     if (route.has_mapping && (route.is_validated || route.is_crashed))
-      blackout.lost_proxies.push_back(route.proxy_index);
+      outage.lost_proxies.push_back(route.proxy_index);
   }
-  blackouts_[phone_index].push_back(std::move(blackout));
-  phone.has_open_blackout = true;
+  route_outages_[phone_index].push_back(std::move(outage));
+  phone.has_open_route_outage = true;
 }
 
-std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, Direction direction,
+std::optional<Exemption> RouteLedger::find_exemption(const RouteOutage& outage, Direction direction,
                                                      const Interval& flight) const {
-  if (!blackout.interval.overlaps(flight)) return std::nullopt;
-  const RunTime start = blackout.interval.start;
+  if (!outage.interval.overlaps(flight)) return std::nullopt;
+  const RunTime start = outage.interval.start;
   const auto covers_flight = [&](RunTime end) {
     return end > start && flight.overlaps({start, end});
   };
 
-  const CellTimeline* const other_cell = find_other_cell(blackout);
+  const CellTimeline* const other_cell = find_other_cell(outage);
   const bool must_move = other_cell != nullptr;
-  const CellTimeline& cell = must_move ? *other_cell : timeline_->get_cell(blackout.cells.serving);
+  const CellTimeline& cell = must_move ? *other_cell : timeline_->get_cell(outage.cells.serving);
   if (must_move &&
-      covers_flight(
-          timeline_->find_replacement_deadline(blackout.cells.home, blackout.established_at)
-              .value_or(start)))
+      covers_flight(timeline_->find_replacement_deadline(outage.cells.home, outage.established_at)
+                        .value_or(start)))
     return Exemption::kNoRecord;
   if (must_move && cell.has_overload(Role::kProxy, get_overload_window(flight.start)))
     return Exemption::kOverload;
 
   RunTime list_return_time =
       must_move ? start : cell.compute_second_route_deadline(start + kMembershipUpdateTime);
-  for (const std::size_t index : blackout.listed_proxies.get_indexes()) {
+  for (const std::size_t index : outage.listed_proxies.get_indexes()) {
     const ProxyFailure* const failure = timeline_->find_ongoing_failure(index, start);
     list_return_time =
         std::min(list_return_time, failure == nullptr ? start : failure->interval.end);
@@ -509,7 +508,7 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
   }
   // A phone that sends opens a route itself.
   if (direction == Direction::kUplink) return std::nullopt;
-  for (const std::size_t index : blackout.lost_proxies) {
+  for (const std::size_t index : outage.lost_proxies) {
     const ProxyFailure* const failure = timeline_->find_ongoing_failure(index, start);
     if (failure != nullptr && !failure->loses_address_hints)
       end = std::min(end, failure->interval.end);
@@ -517,11 +516,10 @@ std::optional<Exemption> RouteLedger::find_exemption(const Blackout& blackout, D
   return covers_flight(end) ? std::optional(Exemption::kNoOpenRoute) : std::nullopt;
 }
 
-const CellTimeline* RouteLedger::find_other_cell(const Blackout& blackout) const {
-  const RunTime start = blackout.interval.start;
-  const CellTimeline& cell =
-      timeline_->select_cell(blackout.cells, {start, start + kDeliveryBound});
-  return &cell == &timeline_->get_cell(blackout.cells.serving) ? nullptr : &cell;
+const CellTimeline* RouteLedger::find_other_cell(const RouteOutage& outage) const {
+  const RunTime start = outage.interval.start;
+  const CellTimeline& cell = timeline_->select_cell(outage.cells, {start, start + kDeliveryBound});
+  return &cell == &timeline_->get_cell(outage.cells.serving) ? nullptr : &cell;
 }
 
 RouteLedger::Route* RouteLedger::find_route(PhoneState& phone, std::size_t proxy_index) {

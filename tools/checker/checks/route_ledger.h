@@ -72,7 +72,7 @@ class RouteLedger {
   }
   // Returns the periods in which the phone had no route because its cell was lost, each at most
   // until P2 promises it one in the other cell.
-  [[nodiscard]] std::vector<Interval> list_cell_blackouts(std::uint32_t phone_index);
+  [[nodiscard]] std::vector<Interval> list_cell_outages(std::uint32_t phone_index);
   // Returns since when the phone has had no working route, or `now` if it has one.
   [[nodiscard]] RunTime find_route_loss_time(std::uint32_t phone_index, RunTime now);
   [[nodiscard]] int count_routes(std::uint32_t phone_index, RunTime now);
@@ -124,7 +124,7 @@ class RouteLedger {
     bool awaits_uplink : 1 = false;  // It has lost its last route with its mapping.
     bool has_kept_route : 1 = false;
     bool was_complete : 1 = false;
-    bool has_open_blackout : 1 = false;
+    bool has_open_route_outage : 1 = false;
   };
 
   struct AppliedChange {
@@ -142,7 +142,7 @@ class RouteLedger {
   };
 
   // A failure took a phone's last route before any of its repairs was due.
-  struct Blackout {
+  struct RouteOutage {
     Interval interval;  // Until it had a route again.
     absl::InlinedVector<std::uint16_t, 4> lost_proxies;
     ListedProxies listed_proxies;
@@ -167,13 +167,13 @@ class RouteLedger {
   [[nodiscard]] int get_repair_goal(int route_count) const;
   static void start_repair(PhoneState& phone, RunTime now);
   void judge_repair(std::uint32_t phone_index, RunTime now);
-  void add_blackout(std::uint32_t phone_index, RunTime now);
-  [[nodiscard]] std::optional<Exemption> find_exemption(const Blackout& blackout,
+  void add_route_outage(std::uint32_t phone_index, RunTime now);
+  [[nodiscard]] std::optional<Exemption> find_exemption(const RouteOutage& outage,
                                                         Direction direction,
                                                         const Interval& flight) const;
-  // Returns nullptr unless the blackout is due to the loss of a cell, and another can serve the
+  // Returns nullptr unless the outage is due to the loss of a cell, and another can serve the
   // phone.
-  [[nodiscard]] const CellTimeline* find_other_cell(const Blackout& blackout) const;
+  [[nodiscard]] const CellTimeline* find_other_cell(const RouteOutage& outage) const;
   static Route* find_route(PhoneState& phone, std::size_t proxy_index);
 
   RunRecord& record_;
@@ -184,7 +184,7 @@ class RouteLedger {
   std::vector<AppliedChange> changes_;
   RunTime next_change_time_ = kNever;
   RunTime now_{};
-  absl::flat_hash_map<std::uint32_t, std::vector<Blackout>> blackouts_;
+  absl::flat_hash_map<std::uint32_t, std::vector<RouteOutage>> route_outages_;
   absl::flat_hash_map<std::uint32_t, std::vector<Interval>> link_outages_;
   Duration backlog_time_{};  // The longest that an overload has outlasted its cause.
   std::size_t once_complete_count_ = 0;

@@ -219,8 +219,7 @@ void CallLane::finish_run() {
                         std::back_inserter(history.link_outages));
     }
     for (const std::size_t index : {0, 1})
-      history.cell_blackouts[index] =
-          state_.routes.list_cell_blackouts(history.phone_indexes[index]);
+      history.cell_outages[index] = state_.routes.list_cell_outages(history.phone_indexes[index]);
     history.is_placed_in_overload = is_placed_in_overload(history, state_);
     history.stalled_time = compute_stalled_time(history, state_.scenario);
     judge_call(history, faults, settings_.expectations, state_.record);

@@ -35,7 +35,7 @@ void HandshakePool::start_handshake(HandshakeJob job) {
       thread.drivers.erase(driver);
     };
     driver->emplace(loop, job.proxy_address, std::move(job.options), job.preamble,
-                    std::move(finish_job), std::move(job.access), std::move(job.rivals));
+                    std::move(finish_job), std::move(job.access), std::move(job.other_attempts));
     on_wait_change(false);
   });
 }

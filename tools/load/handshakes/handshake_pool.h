@@ -12,7 +12,7 @@ namespace sigedge::load {
 
 struct HandshakeJob {
   SocketAddress proxy_address;
-  std::vector<client::Rival> rivals;
+  std::vector<client::ConnectionAttempt> other_attempts;
   client::EmulatedAccess access;
   std::string identity;  // A SIP URI.
   client::HandshakeOptions options;

@@ -338,7 +338,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
     }
   };
   record_note(is_admission_check ? "admission check started" : "handshake started");
-  state_.record_packets(current_index_, now_, {.control_count = 1 + request.rivals.size()});
+  state_.record_packets(current_index_, now_, {.control_count = 1 + request.other_attempts.size()});
   if (is_offline(now_, current_index_)) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
@@ -357,7 +357,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   };
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
-       .rivals = request.rivals,
+       .other_attempts = request.other_attempts,
        .access = {.source_ip = network_.get_ip(phone.nat.get_port()),
                   .get_one_way_delay = get_one_way_delay,
                   .is_started_early = phone.client_generation == 0 && !has_had_flow},

@@ -47,9 +47,9 @@ class HomeTest : public testing::Test {
   }
 
   // Returns the index of the first attempt to connect.
-  std::optional<std::size_t> run_race(const std::vector<client::Rival>& attempts) {
+  std::optional<std::size_t> run_race(const std::vector<client::ConnectionAttempt>& attempts) {
     connection_count_ += std::ssize(attempts);
-    const auto get_time = [&](const client::Rival& attempt) {
+    const auto get_time = [&](const client::ConnectionAttempt& attempt) {
       const SocketAddress& address = attempt.address;
       const bool is_dead = dead_cells_.contains(address.port) || address.ip == dead_ip_;
       return is_dead ? Duration::max() : attempt.delay + round_trips_[address.port % kRegionCount];
@@ -62,7 +62,7 @@ class HomeTest : public testing::Test {
   // Returns the cell that grants the flow, or -1. With `serving_cell`, it renews a working flow.
   int run_handshake(std::optional<int> serving_cell = {}) {
     for (int count = 0; count < 20; ++count) {
-      std::vector<client::Rival> attempts;
+      std::vector<client::ConnectionAttempt> attempts;
       if (selector_) {
         attempts = selector_->start_race(
             serving_cell ? list_routes(*serving_cell) : std::vector<SocketAddress>(), is_pinned_);
