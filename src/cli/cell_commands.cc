@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/supervision.h"
 #include "cli/table.h"
 #include "cluster/operations/cell_changes.h"
 #include "cluster/plan/cell_files.h"

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/cluster_commands.h"
+#include "cli/member_commands.h"
 
 namespace sigedge::cli {
 

@@ -3,23 +3,19 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
 #include "cli/node_commands.h"
+#include "cli/supervision.h"
 #include "cli/table.h"
 #include "cluster/operations/cell_tasks.h"
-#include "cluster/operations/etcd_members.h"
 #include "cluster/operations/exclusion.h"
 #include "cluster/operations/initial_map.h"
-#include "cluster/operations/operations.h"
 #include "cluster/operations/record_distribution.h"
-#include "cluster/operations/running_nodes.h"
 #include "cluster/operations/upgrade.h"
 #include "cluster/plan/cell_files.h"
 #include "cluster/plan/config_files.h"
@@ -35,35 +31,6 @@ namespace {
 namespace fs = std::filesystem;
 using cluster::Node;
 using cluster::Plan;
-
-constexpr Duration kStopTimeout = 2s;
-constexpr timespec kStartPollInterval{.tv_sec = 1};
-// `cluster up` holds a record lock on this file, which also tells `add` its PID.
-constexpr std::string_view kLockFileName = "cluster-up.lock";
-
-sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
-  return signals;
-}
-
-Result<net::FileDescriptor> lock_cluster_directory(const fs::path& directory) {
-  // The holder of the lock can receive SIGUSR1 at any time.
-  const sigset_t signals = make_signal_set({SIGUSR1});
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) return make_error("cannot create {}: {}", directory.string(), error.message());
-  const std::string path = directory / kLockFileName;
-  net::FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file) return make_error("cannot create {}: {}", path, net::describe_errno(errno));
-  const struct flock lock = {.l_type = F_WRLCK};
-  if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
-    return make_error("a cluster is running in {}, expected another --dir", directory.string());
-  }
-  return file;
-}
 
 // Moves the files of an earlier local cluster to DIRECTORY/previous-N.
 Result<> archive_local_plan(const fs::path& directory) {
@@ -165,136 +132,7 @@ Result<Plan> create_checked_plan(const fs::path& directory, const cluster::PlanO
   return plan;
 }
 
-bool has_controlling_terminal() {
-  return static_cast<bool>(
-      net::FileDescriptor(::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
-}
-
-Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options) {
-  const sigset_t stop_signals = make_signal_set({SIGINT, SIGTERM});
-  sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGUSR1, SIGCHLD});
-  // A blocked signal is queued even if it is ignored, as SIGHUP is under nohup.
-  struct sigaction hangup_action {};
-  ::sigaction(SIGHUP, nullptr, &hangup_action);
-  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
-  const bool had_terminal = has_controlling_terminal();
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  bool is_stopping = false;
-  options.is_cancelled = [&] {
-    const timespec no_wait{};
-    is_stopping = is_stopping || ::sigtimedwait(&stop_signals, nullptr, &no_wait) > 0;
-    return is_stopping;
-  };
-  options.report_warning = [](const std::string& text) {
-    fmt::print(stderr, "Warning: {}\n", text);
-  };
-
-  cluster::Supervisor supervisor(plan, options);
-  Result<> start_result = supervisor.start_cluster();
-  if (is_stopping) return {};
-  const auto report_readiness = [&] {
-    print_nodes(plan, *plan.find_host_nodes(options.host_name));
-    fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
-  };
-  if (start_result) {
-    report_readiness();
-  } else {
-    if (!supervisor.continue_start()) return start_result;
-    options.report_warning("the start is incomplete, and the nodes keep running: " +
-                           start_result.error().message);
-  }
-
-  std::set<std::string> running_names;
-  while (!is_stopping) {
-    for (const Node& node : supervisor.get_plan().nodes) {
-      if (supervisor.find_pid(node)) {
-        running_names.insert(node.name);
-      } else if (running_names.erase(node.name) != 0) {
-        Plan stored_plan = supervisor.get_plan();
-        if (const Result<> saved = cluster::deactivate_drained_nodes(stored_plan); !saved)
-          options.report_warning(saved.error().message);
-        fmt::print("{} exited\n", node.name);
-      }
-    }
-    if (!start_result && running_names.empty()) return start_result;
-    if (!start_result && supervisor.try_finish_start()) {
-      start_result = {};
-      report_readiness();
-    }
-    const bool is_complete = supervisor.stop_drained_nodes() && start_result;
-    const int signal_number =
-        ::sigtimedwait(&signals, nullptr, is_complete ? nullptr : &kStartPollInterval);
-    is_stopping = signal_number == SIGINT || signal_number == SIGTERM;
-    if (signal_number == SIGHUP) {
-      is_stopping = had_terminal && !has_controlling_terminal();
-      if (!is_stopping) {
-        options.report_warning(
-            fmt::format("SIGHUP ignored; to reload a node, send it to its PID in {}",
-                        cluster::kProcessListFileName));
-      }
-    }
-    if (signal_number == SIGUSR1) {
-      const Result<> started = supervisor.start_added_nodes();
-      if (!started) fmt::print(stderr, "{}\n", started.error().message);
-    }
-  }
-  supervisor.stop_cluster(kStopTimeout);
-  return {};
-}
-
-Result<CellId> select_member_cell(const Plan& plan, const MembershipArguments& arguments) {
-  const Result<const Node*> node = plan.find_node(arguments.target);
-  if (arguments.cell_name.empty() && !node && plan.list_cell_ids().size() > 1)
-    return Error{"--cell is missing, expected the cell of the new node"};
-  if (!plan.has_cells() && arguments.cell_name.empty()) return CellId{};
-  const CellId default_id = node ? (*node)->cell_id : plan.list_cell_ids().front();
-  Result<CellId> cell_id = plan.find_cell(
-      arguments.cell_name.empty() ? plan.get_cell(default_id).name : arguments.cell_name);
-  if (!cell_id || !node || *cell_id == default_id) return cell_id;
-  return make_error("cell is {}, expected {} for {}", arguments.cell_name,
-                    plan.get_cell(default_id).name, arguments.target);
-}
-
-Result<> drain_planned_node(Plan& plan, const std::string& name,
-                            const cluster::OperationOptions& options) {
-  const Node node = **plan.find_node(name);
-  if (node.role == cluster::Role::kControl) {
-    if (Result<> lost = options.is_lost ? cluster::check_node_lost(node) : Result<>(); !lost)
-      return lost;
-    return cluster::remove_etcd_member(plan, name, options);
-  }
-  if (Result<> drained = cluster::drain_node(plan, node, options); !drained) return drained;
-  const std::size_t activation_count = node.make_next_activation_count();
-  Result<cluster::AdminConnection> admin =
-      cluster::open_admin_connection(plan.select_cell(node.cell_id));
-  const Result<> written =
-      admin ? admin->control.write_deactivation(name, activation_count) : admin.error();
-  if (!written) {
-    fmt::print(stderr, "Warning: export the files of host {} before its next start: {}\n",
-               node.host_name, written.error().message);
-  }
-  return cluster::deactivate_node(plan, name, activation_count);
-}
-
-Result<> drain_unplanned_node(const Plan& plan, const std::string& name,
-                              const cluster::OperationOptions& options) {
-  const Result<Plan> cell_plan = cluster::find_running_node(plan, name);
-  if (!cell_plan) return cell_plan.error();
-  const Node& node = **cell_plan->find_node(name);
-  // The partition map's stores must stay those of the plan.
-  if (node.role == cluster::Role::kStore) return plan.find_node(name).error();
-  return cluster::drain_node(*cell_plan, node, options);
-}
-
 }  // namespace
-
-void notify_supervisor(const fs::path& directory) {
-  const net::FileDescriptor file(::open((directory / kLockFileName).c_str(), O_RDWR | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0) {
-    ::kill(lock.l_pid, SIGUSR1);
-  }
-}
 
 Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments) {
   std::vector<std::string> entries = arguments.hosts;
@@ -340,17 +178,6 @@ void print_nodes(const Plan& plan, const std::vector<const Node*>& nodes) {
     if (plan.has_cells()) table.back().push_back(plan.get_cell(node->cell_id).name);
   }
   print_table(table);
-}
-
-cluster::OperationOptions make_operation_options(const MembershipArguments& arguments) {
-  return {.timeout = arguments.timeout,
-          .report_progress = [](const std::string& line) { fmt::print("{}\n", line); },
-          .is_lost = arguments.is_lost,
-          .is_stopped = arguments.is_stopped};
-}
-
-void report_differing_key(const std::string& key) {
-  fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n", key);
 }
 
 Result<Plan> select_named_cell(const Plan& plan, const std::string& cell_name) {
@@ -452,56 +279,6 @@ Result<> upgrade_cluster(Plan& plan) {
                                     "a time. For the core, see kamailio.md#upgrading."
                                   : "The plan is up to date.");
   return {};
-}
-
-Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
-  const Result<CellId> cell_id = select_member_cell(plan, arguments);
-  if (!cell_id) return cell_id.error();
-  std::optional<cluster::Host> host;
-  if (!arguments.host.empty()) {
-    const Result<cluster::Host> resolved =
-        cluster::resolve_host(arguments.host, plan.options.hosts);
-    if (!resolved) return resolved.error();
-    host = *resolved;
-    host->zone_index = arguments.zone_index;
-    host->cell_id = *cell_id;
-  }
-  const Result<cluster::ActivatedNode> activated = cluster::activate_node(
-      plan, arguments.target, *cell_id, host, report_differing_key,
-      [&](const Node& node) { return cluster::check_node_name_unused(plan, node); });
-  if (!activated) return activated.error();
-  const Node& node = activated->node;
-  print_nodes(plan, {&node});
-  const cluster::OperationOptions options = make_operation_options(arguments);
-  // In a host's export, which has no administrator's key, the command only starts the node.
-  if (node.role == cluster::Role::kControl && node.is_joining &&
-      fs::exists(plan.get_credential_path("admin.key"))) {
-    if (Result<> added = cluster::announce_etcd_members(plan.select_cell(node.cell_id), options);
-        !added)
-      return added;
-  }
-  notify_supervisor(plan.directory);
-  if (!arguments.wait_until_ready) return {};
-  const Result<> joined = cluster::join_node(plan, node, options);
-  return joined && node.is_joining ? cluster::finish_join(plan, node.name) : joined;
-}
-
-Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
-  cluster::OperationOptions options = make_operation_options(arguments);
-  std::vector<std::string> steps;
-  if (arguments.use_json)
-    options.report_progress = [&](const std::string& line) { steps.push_back(line); };
-  Result<> result = plan.find_node(arguments.target)
-                        ? drain_planned_node(plan, arguments.target, options)
-                        : drain_unplanned_node(plan, arguments.target, options);
-  if (result && plan.has_cells()) notify_supervisor(plan.directory);
-  if (arguments.use_json) {
-    nlohmann::json document = {
-        {"name", arguments.target}, {"drained", static_cast<bool>(result)}, {"steps", steps}};
-    if (!result) document["error"] = result.error().message;
-    print_json(document);
-  }
-  return result;
 }
 
 }  // namespace sigedge::cli

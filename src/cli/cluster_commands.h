@@ -1,7 +1,6 @@
-// sigedge cluster, sigedge add and sigedge drain.
+// sigedge cluster.
 #pragma once
 
-#include "cluster/operations/operations.h"
 #include "cluster/operations/supervisor.h"
 
 namespace sigedge::cli {
@@ -16,25 +15,9 @@ struct PlanArguments {
   std::vector<std::string> cell_cores;  // Each is CELL=HOST:PORT,...
 };
 
-struct MembershipArguments {
-  std::string target;                     // ROLE:INDEX. `add` also accepts ROLE.
-  std::optional<std::size_t> zone_index;  // Of `host`.
-  std::string host;
-  std::string cell_name;  // Of a new node.
-  bool wait_until_ready = true;
-  bool is_lost = false;
-  bool is_stopped = false;
-  bool use_json = false;
-  Duration timeout = cluster::OperationOptions().timeout;
-};
-
-// Makes the `cluster up` of `directory`, if there is one, apply the changes of its plan.
-void notify_supervisor(const std::filesystem::path& directory);
 Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments);
 Result<std::vector<std::string>> parse_core_addresses(const std::string& text);
 void print_nodes(const cluster::Plan& plan, const std::vector<const cluster::Node*>& nodes);
-cluster::OperationOptions make_operation_options(const MembershipArguments& arguments);
-void report_differing_key(const std::string& key);
 // An empty `cell_name` selects all cells.
 Result<cluster::Plan> select_named_cell(const cluster::Plan& plan, const std::string& cell_name);
 
@@ -52,8 +35,5 @@ Result<> execute_node(const cluster::Plan& plan, const std::string& name,
 Result<> initialize_planned_cluster(cluster::Plan& plan, const std::string& cell_name,
                                     bool is_map_lost, bool assumes_current);
 Result<> upgrade_cluster(cluster::Plan& plan);
-
-Result<> add_member(cluster::Plan& plan, const MembershipArguments& arguments);
-Result<> drain_member(cluster::Plan& plan, const MembershipArguments& arguments);
 
 }  // namespace sigedge::cli

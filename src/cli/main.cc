@@ -11,6 +11,7 @@
 #include "cli/diagnosis_command.h"
 #include "cli/flow_commands.h"
 #include "cli/key_commands.h"
+#include "cli/member_commands.h"
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
 #include "cli/status_command.h"

@@ -7,6 +7,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/flow_commands.h"
 #include "cli/revocation_list.h"
+#include "cli/supervision.h"
 #include "cli/table.h"
 #include "cluster/operations/cell_tasks.h"
 #include "cluster/operations/exclusion.h"
