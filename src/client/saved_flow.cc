@@ -112,14 +112,13 @@ Result<SavedFlow> decode_saved_flow(ByteView state, const Digest& owner) {
   if (grant == nullptr || grant->routes.entries.empty())
     return make_error("the saved flow has no valid grant");
 
-  SavedFlow flow{
-      .grant = *grant,
-      .secret = SecretKey(reader.read_array<sizeof(SecretKey)>()),
-      .saved_at = {MonotonicTime(reader.read_time().time_since_epoch()), reader.read_time()},
-      .was_time_confirmed = read_flag(reader),
-      .renew_at = reader.read_time(),
-      .carrier = {read_flag(reader) ? Transport::kTcp : Transport::kUdp,
-                  read_flag(reader) ? IpVersion::kIpv6 : IpVersion::kIpv4}};
+  SavedFlow flow{.grant = *grant,
+                 .secret = SecretKey(reader.read_array<sizeof(SecretKey)>()),
+                 .saved_at = {read_monotonic_time(reader), reader.read_time()},
+                 .was_time_confirmed = read_flag(reader),
+                 .renew_at = reader.read_time(),
+                 .carrier = {read_flag(reader) ? Transport::kTcp : Transport::kUdp,
+                             read_flag(reader) ? IpVersion::kIpv6 : IpVersion::kIpv4}};
   while (flow.routes.size() < grant->routes.entries.size())
     flow.routes.push_back(read_route(reader));
   flow.other_cell = read_optional_frame<OtherCellFrame>(reader);

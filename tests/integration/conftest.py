@@ -9,6 +9,7 @@ from harness.cluster import Cluster
 from harness.kamailio_network import KamailioNetwork
 from harness.network_namespace import enter_network_namespace, enter_user_namespace
 from harness.ports import PortAllocator
+from harness.token_issuer import TokenIssuer
 
 
 def pytest_configure():
@@ -71,6 +72,11 @@ def start_module_cluster(tmp_path_factory, module_ports):
 def cluster(start_cluster):
     """3 proxies, 3 stores, a gateway and etcd. The test may listen on cluster.core_address."""
     return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def issuer(tmp_path_factory):
+    return TokenIssuer(tmp_path_factory.mktemp("issuer"))
 
 
 @pytest.fixture(scope="module")

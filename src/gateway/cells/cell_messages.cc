@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "protocol/limits.h"
 #include "protocol/routing/cell_map.h"
+#include "protocol/wire/wire_fields.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -18,14 +19,6 @@ enum UplinkFlag : std::uint8_t {
   kHasCertificateTag = 8,
   kHasGuestHome = 16,
 };
-
-void write_monotonic_time(ByteWriter& writer, MonotonicTime time) {
-  writer.write_time(ClusterTime(time.time_since_epoch()));
-}
-
-MonotonicTime read_monotonic_time(ByteReader& reader) {
-  return MonotonicTime(reader.read_time().time_since_epoch());
-}
 
 template <typename Enum>
 Enum read_enum(ByteReader& reader, Enum max_value) {

@@ -42,14 +42,6 @@ enum class ExtensionType : std::uint8_t {
   kGuestHome = 0x60,
 };
 
-void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
-  writer.write_time(ClusterTime(time.time_since_epoch()));
-}
-
-MonotonicTime decode_monotonic_time(ByteReader& reader) {
-  return MonotonicTime(reader.read_time().time_since_epoch());
-}
-
 // A weight of 0 stands for no value.
 void write_capacity(ByteWriter& writer, const std::optional<RouteCapacity>& value) {
   const RouteCapacity capacity = value.value_or(RouteCapacity{.weight = 0});
@@ -108,7 +100,7 @@ struct TrunkBodyWriter {
   void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
   void operator()(const ReturnedFrame& returned) const { (*this)(returned.relayed); }
   void operator()(const Ping& ping) const {
-    encode_monotonic_time(writer, ping.sent_at);
+    write_monotonic_time(writer, ping.sent_at);
     write_milliseconds(writer, ping.interval);
     write_milliseconds(writer, ping.delay);
   }
@@ -242,7 +234,7 @@ struct TrunkExtensionWriter {
     }
     if (const auto& request = relayed.return_request) {
       write_header(ExtensionType::kReturnRequest, request->succession.is_set() ? 18 : 14);
-      encode_monotonic_time(writer, request->sent_at);
+      write_monotonic_time(writer, request->sent_at);
       writer.write_u32(static_cast<std::uint32_t>(request->named_gateway));
       writer.write_u8(request->diversion_quorum);
       writer.write_u8(static_cast<std::uint8_t>(request->priority));
@@ -319,7 +311,7 @@ struct TrunkExtensionReader {
       relayed.priority = std::min(MessagePriority{value.read_u8()}, MessagePriority::kNewCall);
     }
     if (type == ExtensionType::kReturnRequest) {
-      relayed.return_request = {decode_monotonic_time(value), GatewayId{value.read_u32()},
+      relayed.return_request = {read_monotonic_time(value), GatewayId{value.read_u32()},
                                 value.read_u8(), MessagePriority{value.read_u8()},
                                 Succession::read_from(value)};
       if (relayed.return_request->priority > MessagePriority::kNewCall) value.set_failed();
@@ -421,7 +413,7 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     case Ping::kType:
-      return Ping{decode_monotonic_time(reader), read_milliseconds(reader),
+      return Ping{read_monotonic_time(reader), read_milliseconds(reader),
                   read_milliseconds(reader)};
     case DemotionReport::kType: {
       DemotionReport report;

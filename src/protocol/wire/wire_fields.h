@@ -23,6 +23,14 @@ inline void write_milliseconds(ByteWriter& writer, Duration duration) {
   writer.write_u32(std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX));
 }
 
+inline MonotonicTime read_monotonic_time(ByteReader& reader) {
+  return MonotonicTime(reader.read_time().time_since_epoch());
+}
+
+inline void write_monotonic_time(ByteWriter& writer, MonotonicTime time) {
+  writer.write_time(ClusterTime(time.time_since_epoch()));
+}
+
 // Returns `value` if `reader` consumed exactly its input without failing.
 template <typename T>
 std::optional<T> finish_decoding(const ByteReader& reader, T value) {

@@ -21,7 +21,6 @@ class RouteSet {
   // Returns false, and changes nothing, unless `uri` is valid in a request line.
   bool set_target(std::string uri);
 
-  [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
   // Returns nothing if there is no such entry, or if it has no SIP URI.
   [[nodiscard]] std::optional<Uri> get_entry(std::size_t index) const;
   void remove_first_entries(std::size_t entry_count);

@@ -4,6 +4,7 @@
 
 #include "base/byte_io.h"
 #include "protocol/limits.h"
+#include "protocol/wire/wire_fields.h"
 
 namespace sigedge::store {
 namespace {
@@ -97,7 +98,7 @@ class MessageEncoder {
   void write_value(CellId cell) { writer_.write_u8(static_cast<std::uint8_t>(cell)); }
   void write_value(Duration duration) { write_value(ClusterTime(duration)); }
   void write_value(ClusterTime time) { writer_.write_time(time); }
-  void write_value(MonotonicTime time) { write_value(ClusterTime(time.time_since_epoch())); }
+  void write_value(MonotonicTime time) { write_monotonic_time(writer_, time); }
   void write_value(const FlowId& flow_id) { writer_.write_bytes(flow_id.bytes); }
   void write_value(const PartitionSet& partitions) { writer_.write_u64(partitions.to_ullong()); }
 
@@ -185,9 +186,7 @@ class MessageDecoder {
   void read_value(FlowId& flow_id) { flow_id = FlowId::read_from(reader_); }
   void read_value(PartitionSet& partitions) { partitions = reader_.read_u64(); }
 
-  void read_value(MonotonicTime& time) {
-    time = MonotonicTime(reader_.read_time().time_since_epoch());
-  }
+  void read_value(MonotonicTime& time) { time = read_monotonic_time(reader_); }
 
   void read_value(Outcome& outcome) {
     outcome = Outcome{read_at_most(static_cast<std::size_t>(Outcome::kAbsent))};

@@ -2,13 +2,13 @@
 
 import contextlib
 import re
-import signal
 import time
 
 import pytest
 
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
 from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.node import reload_node
 from harness.processes import run_command, run_sigedge
 from harness.python_phone import PythonPhone
 from harness.sip_socket import Binding, Peer, SipSocket
@@ -80,9 +80,7 @@ def get_path_token(path):
 def change_keys(cluster, *arguments):
     run_sigedge("key", *arguments, "--file", cluster.credential_directory / "cluster-keys.toml")
     for node in cluster.gateways + cluster.proxies:
-        reload_count = node.get_metric("sigedge_reloads_total")
-        node.send_signal(signal.SIGHUP)
-        wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
+        reload_node(node)
 
 
 def activate_new_key(cluster):

@@ -9,16 +9,9 @@ import pytest
 
 from harness.forking import check_no_replay_drops, run_in_child_process
 from harness.library_phone import (
-    LIBRARY_PATH,
-    ConfigStruct,
-    EventType,
-    LibraryPhone,
-    make_phone_config,
-    open_tcp_core,
+    LIBRARY_PATH, ConfigStruct, EventType, LibraryPhone, make_phone_config, open_tcp_core,
 )
-from harness.processes import (
-    BINARY_DIRECTORY, REPOSITORY_ROOT, SIGEDGE, ChildProcess, run_command,
-)
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, SIGEDGE, ChildProcess, run_command
 from harness.sip_message import SipMessage
 from harness.sip_socket import complete_transaction, register_phone
 from harness.waiting import wait_until
@@ -31,12 +24,6 @@ ERROR_CLIENT_FAILED = -3
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster(core_transport="tcp")
-
-
-@pytest.fixture(scope="module")
-def core(cluster):
-    with open_tcp_core(cluster) as core:
-        yield core
 
 
 @pytest.fixture(scope="module")

@@ -29,12 +29,6 @@ def cluster(start_module_cluster):
     return start_module_cluster(core_transport="tcp")
 
 
-@pytest.fixture(scope="module")
-def core(cluster):
-    with open_tcp_core(cluster) as core:
-        yield core
-
-
 @contextlib.contextmanager
 def open_bridge(cluster, ports, bridge_command):
     bridge_address, phone_address = ports.allocate_address(), ports.allocate_address()

@@ -21,26 +21,14 @@ from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.sip_message import make_request
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.takeover import count_store_writes, find_serving_proxy
-from harness.token_issuer import TokenIssuer
 from harness.waiting import wait_until
 
 RESUMED_TYPE_BIT = 0x80
 
 
 @pytest.fixture(scope="module")
-def issuer(tmp_path_factory):
-    return TokenIssuer(tmp_path_factory.mktemp("issuer"))
-
-
-@pytest.fixture(scope="module")
 def cluster(start_module_cluster, issuer):
     return start_module_cluster(core_transport="tcp", overrides=issuer.make_overrides())
-
-
-@pytest.fixture(scope="module")
-def core(cluster):
-    with open_tcp_core(cluster) as core:
-        yield core
 
 
 @contextlib.contextmanager

@@ -22,12 +22,6 @@ def cluster(start_module_cluster):
     return start_module_cluster(core_transport="tcp", keepalive_interval_s=KEEPALIVE_INTERVAL_S)
 
 
-@pytest.fixture(scope="module")
-def core(cluster):
-    with open_tcp_core(cluster) as core:
-        yield core
-
-
 def wait_until_unreachable(core, binding):
     def is_refused():
         core.send_message(request := binding.make_request(core, "OPTIONS"))

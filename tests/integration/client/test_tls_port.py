@@ -10,21 +10,15 @@ import pytest
 
 from harness.app_link import open_app_link
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
-from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.library_phone import LibraryPhone
 from harness.processes import SIGEDGE, run_command
 from harness.sip_socket import complete_transaction, register_phone
-from harness.token_issuer import TokenIssuer
 from harness.waiting import wait_until
 
 TLS_PORT = 443
 FIREWALL_PORT = 4443
 CHANGE_CIPHER_SPEC, ALERT, HANDSHAKE, APPLICATION_DATA = range(20, 24)
 CLIENT_HELLO, SERVER_HELLO = 1, 2
-
-
-@pytest.fixture(scope="module")
-def issuer(tmp_path_factory):
-    return TokenIssuer(tmp_path_factory.mktemp("issuer"))
 
 
 @pytest.fixture(scope="module")
@@ -41,12 +35,6 @@ def cluster(start_module_cluster, issuer):
     chain = f"type filter hook input priority 0; th dport {{ {ports} }} drop;"
     run_command("nft", f"table inet test {{ chain input {{ {chain} }}; }}")
     return cluster
-
-
-@pytest.fixture(scope="module")
-def core(cluster):
-    with open_tcp_core(cluster) as core:
-        yield core
 
 
 class TlsFirewall(socketserver.ThreadingTCPServer):

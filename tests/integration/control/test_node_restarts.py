@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from harness.cluster import Cluster, back_up_plan
+from harness.node import reload_node
 from harness.processes import run_sigedge
 from harness.waiting import wait_until
 
@@ -197,10 +198,7 @@ def reload_after(cluster, *command):
     run_sigedge("key", *command, "--file", cluster.credential_directory / "cluster-keys.toml")
     results = set()
     for node in cluster.proxies + cluster.gateways:
-        reload_count = node.get_metric("sigedge_reloads_total")
-        node.send_signal(signal.SIGHUP)
-        wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
-        results.add(node.get_metric("sigedge_last_reload_successful"))
+        results.add(reload_node(node))
     (result,) = results
     return result
 

@@ -5,7 +5,6 @@ import fcntl
 import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 
@@ -14,6 +13,7 @@ import pytest
 from harness.cluster import Cluster, back_up_plan
 from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
+from harness.node import reload_node
 from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
 from revocation.test_revocation_merging import revoke_without_etcd_and_a_zone
@@ -97,10 +97,7 @@ def test_reload_rejects_a_key_ring_from_a_backup(start_cluster, command):
     def distribute_change(*arguments, expected_result):
         run_sigedge("key", *arguments, "--file", path)
         for node in cluster.proxies + cluster.gateways:
-            reload_count = node.get_metric("sigedge_reloads_total")
-            node.send_signal(signal.SIGHUP)
-            wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
-            assert node.get_metric("sigedge_last_reload_successful") == expected_result
+            assert reload_node(node) == expected_result
 
     distribute_change("add", expected_result=1)
     distribute_change("activate", 2, expected_result=1)

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 
 from harness.cluster import Cluster
+from harness.node import reload_node
 from harness.processes import REPOSITORY_ROOT, run_command, run_sigedge
 from harness.sip_socket import complete_transaction
 from harness.takeover import count_handshakes, find_serving_proxy
@@ -61,12 +62,7 @@ def read_alternative_names(path):
 
 def reload_nodes(nodes, expects_failure=False):
     for node in nodes:
-        reload_count = node.get_metric("sigedge_reloads_total")
-        node.send_signal(signal.SIGHUP)
-        wait_until(
-            lambda: node.get_metric("sigedge_reloads_total") > reload_count, f"{node} has reloaded"
-        )
-        assert node.get_metric("sigedge_last_reload_successful") == (0 if expects_failure else 1)
+        assert reload_node(node) != expects_failure
 
 
 @pytest.fixture

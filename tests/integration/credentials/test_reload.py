@@ -10,7 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from harness.network_namespace import replace_system_file, run_in_network_namespace
-from harness.node import replace_setting
+from harness.node import reload_node, replace_setting
 from harness.preload import build_clock_prefix
 from harness.processes import BINARY_DIRECTORY, SIGEDGE, run_command, run_sigedge
 from harness.waiting import wait_until
@@ -37,10 +37,7 @@ def copy_credential(source_prefix, target_prefix):
 
 
 def assert_reload_fails(node):
-    reload_count = node.get_metric("sigedge_reloads_total")
-    node.send_signal(signal.SIGHUP)
-    wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "the reload ends")
-    assert node.get_metric("sigedge_last_reload_successful") == 0
+    assert not reload_node(node)
 
 
 @pytest.mark.parametrize("defect", ["expired", "future", "role", "service_name", "authority"])

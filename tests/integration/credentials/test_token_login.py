@@ -31,11 +31,6 @@ INVALID_IDENTITY, REVOKED, INVALID_REQUEST, INVALID_TOKEN, EXPIRED_TOKEN = (
 
 
 @pytest.fixture(scope="module")
-def issuer(tmp_path_factory):
-    return TokenIssuer(tmp_path_factory.mktemp("issuer"))
-
-
-@pytest.fixture(scope="module")
 def cluster(start_module_cluster, issuer):
     overrides = issuer.make_overrides(domains=["sigedge.test"])
     return start_module_cluster(core_transport="tcp", overrides=overrides)

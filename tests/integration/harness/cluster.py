@@ -3,12 +3,11 @@
 import json
 import re
 import shutil
-import signal
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
-from harness.node import Node
+from harness.node import Node, reload_node
 from harness.ports import Address, PortAllocator
 from harness.processes import SIGEDGE, ChildProcess, run_command
 from harness.waiting import wait_until
@@ -140,10 +139,7 @@ class Cluster:
         """Send SIGHUP to the running nodes, none of which may be paused, and expect success."""
         for node in self.nodes.values():
             if node.role not in ("control", "agent") and node.is_running():
-                count = node.get_metric("sigedge_reloads_total")
-                node.send_signal(signal.SIGHUP)
-                wait_until(lambda: node.get_metric("sigedge_reloads_total") > count, "it reloads")
-                assert node.get_metric("sigedge_last_reload_successful"), node.read_log()[-1000:]
+                assert reload_node(node), node.read_log()[-1000:]
 
     def set_only_home(self, cell_id: int) -> None:
         """Give every other cell the weight 0, so that new flows are in `cell_id`."""

@@ -12,7 +12,7 @@ from harness.cluster import Cluster
 from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.kamailio import CoreNode
 from harness.kamailio_network import SERVER_SETS, UserAgent, answer_call, end_call, start_call
-from harness.node import Node
+from harness.node import Node, reload_node
 from harness.ports import PortAllocator
 from harness.processes import SIGEDGE, run_sigedge
 from harness.sip_dialog import get_contact_uri
@@ -109,10 +109,7 @@ class Site(contextlib.ExitStack):
 
     def distribute_files(self) -> None:
         for node in self.list_own_nodes("store", "gateway", "proxy"):
-            reload_count = node.get_metric("sigedge_reloads_total")
-            node.send_signal(signal.SIGHUP)
-            wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
-            assert node.get_metric("sigedge_last_reload_successful")
+            assert reload_node(node)
 
     def change_keys(self, *arguments: object) -> None:
         path = self.cluster.credential_directory / "cluster-keys.toml"

@@ -5,17 +5,10 @@ import contextlib
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_pool import CorePool
 from harness.waiting import wait_until
 
 URI = f"sip:caller@{DOMAIN}"
 IDENTITY_HEADERS = [f"P-Asserted-Identity: <{URI}>"]
-
-
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory, module_ports):
-    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
-        yield started_pool
 
 
 @pytest.mark.parametrize("isolated_host", ["first", "second"])

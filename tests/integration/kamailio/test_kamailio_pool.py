@@ -7,15 +7,8 @@ import time
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_pool import CorePool
 from harness.sip_socket import Peer, SipSocket
 from harness.waiting import wait_until
-
-
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory, module_ports):
-    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
-        yield started_pool
 
 
 def get_free_size(core):

@@ -7,19 +7,12 @@ import time
 
 import pytest
 
-from harness.kamailio_pool import CorePool
 from harness.waiting import wait_until
 
 ISOLATE_FIRST_NODE = ((0, 1), (0, 2))
 INSTANCE = ';+sip.instance="<urn:uuid:1>"'
 message_numbers = itertools.count(1)
 user_numbers = itertools.count()
-
-
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory, module_ports):
-    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
-        yield started_pool
 
 
 class User:

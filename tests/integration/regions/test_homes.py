@@ -6,16 +6,10 @@ from harness.client_phones import CLIENT_KINDS, PhoneFactory
 from harness.library_phone import LibraryPhone, open_tcp_core
 from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.takeover import find_serving_proxy
-from harness.token_issuer import TokenIssuer
 from harness.waiting import wait_until
 
 REDIRECTS = "sigedge_handshake_redirects_total"
 HANDSHAKES = "sigedge_handshakes_total"
-
-
-@pytest.fixture(scope="module")
-def issuer(tmp_path_factory):
-    return TokenIssuer(tmp_path_factory.mktemp("issuer"))
 
 
 @pytest.fixture(scope="module")
