@@ -42,6 +42,13 @@ constexpr std::string_view kDispatcherListHeading =
 constexpr std::string_view kTlsModuleScript = R"(#!define USES_TLS
 #!substdef "!STREAM_TRANSPORT!tls!g"
 enable_tls=yes
+# Kamailio's processes inherit one thread-local state of OpenSSL 3, which concurrent handshakes
+# corrupt. 5.6 cannot separate it, so one process reads all connections (journal/1321).
+#!ifdef KAMAILIO_5
+tcp_children=1
+#!else
+tls_threads_mode=2
+#!endif
 #!ifdef MAX_CONNECTION_COUNT
 tls_max_connections=MAX_CONNECTION_COUNT
 #!endif

@@ -160,6 +160,18 @@ def test_own_certificate_is_reloaded_and_peer_needs_its_ip(start_cluster, certif
     wait_until(lambda: read_gateway_name("loopback") == "other-name", "the reload has finished", 10)
 
 
+def test_shipped_core_survives_the_concurrent_handshakes_of_its_start(start_cluster, ports):
+    address = ports.allocate_address()
+    cluster = start_cluster(
+        proxies=1, gateways=3, gateway_workers=4, core=str(address), core_transport="tls"
+    )
+    for _ in range(2):
+        with CoreNode(cluster.directory, 0, address, process_count=8) as core:  # As by default.
+            core.wait_until_ready()
+            wait_until(lambda: not cluster.list_problems(), "all gateways reach the node")
+            assert core.poll() is None and "BUG" not in core.read_log()
+
+
 def test_shipped_core_keeps_a_call_when_a_gateway_and_a_node_crash(start_cluster, ports):
     addresses = [ports.allocate_address() for _ in range(2)]
     cluster = start_cluster(

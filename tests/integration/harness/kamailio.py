@@ -65,6 +65,7 @@ class CoreNode(KamailioProcess):
         address: Address,
         command_prefix: Sequence[str] = (),
         memory_mb: int = 256,
+        process_count: int = 1,
     ) -> None:
         directory = plan_directory / "kamailio" / f"core-{index}"
         # The plan of an earlier release has no systemd drop-in.
@@ -72,7 +73,8 @@ class CoreNode(KamailioProcess):
         options = drop_in_text.partition("\\\n")[2].split()
         for size_mb in re.findall(r"PKG_MEMORY=(\d+)", drop_in_text):
             options += ["-M", size_mb]
-        super().__init__(directory, address, command_prefix, [*options, "-m", str(memory_mb)])
+        options += ["-m", str(memory_mb), "-n", str(process_count)]
+        super().__init__(directory, address, command_prefix, options)
 
     def run_rpc(self, *arguments: object) -> str:
         socket_name = f"unix:{self.directory}/kamailio_ctl"
