@@ -11,6 +11,8 @@ RELEASED_TREE = Path(os.environ.get("SIGEDGE_RELEASED_TREE", ""))
 RELEASED_SIGEDGE = RELEASED_TREE / "build/release/bin/sigedge"
 OLDEST_PHONE_TREE = Path(os.environ.get("SIGEDGE_OLDEST_PHONE_TREE", RELEASED_TREE))
 PHONE_EXECUTABLES = [OLDEST_PHONE_TREE / "build/release/bin/sigedge", RELEASED_SIGEDGE, SIGEDGE]
+# The changelog puts gateways before proxies.
+UPGRADE_ORDERS = ["store-gateway-proxy", "gateway-store-proxy", "gateway-proxy-store"]
 
 
 def require_release() -> pytest.MarkDecorator:

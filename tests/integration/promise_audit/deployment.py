@@ -93,6 +93,15 @@ class Deployment(contextlib.ExitStack):
             interval_s=0.5,
         )
 
+    def update_host_files(self, name: str) -> Path:
+        """Export again for the host of node `name`, and return that host's directory."""
+        host_name = get_host_name(name)
+        export_directory = self.directory / "export"
+        self.run_admin_command("cluster", "export", "--host", host_name, "--out", export_directory)
+        shutil.copytree(export_directory, self.directory / host_name, dirs_exist_ok=True)
+        shutil.rmtree(export_directory)
+        return self.directory / host_name
+
     def cut_links(self, links: Iterable[Link]) -> None:
         """Silently drop the packets of `links`, and no others. All links change at once."""
         rules = "".join(

@@ -1,12 +1,13 @@
 """The network audit, with nodes and phones of earlier releases. Run scripts/test-upgrade."""
 
+import json
 import signal
 import time
 
 import pytest
 
-from harness.processes import SIGEDGE
-from harness.releases import PHONE_EXECUTABLES, RELEASED_SIGEDGE, require_release
+from harness.processes import SIGEDGE, run_sigedge
+from harness.releases import PHONE_EXECUTABLES, RELEASED_SIGEDGE, UPGRADE_ORDERS, require_release
 from promise_audit import network_faults as faults
 from promise_audit.network_recorder import NetworkCase, audit_case
 from promise_audit.record import Effect
@@ -36,17 +37,21 @@ def test_phones_of_all_releases_survive_fault_among_new_nodes(run_path, run_faul
     audit_case(NetworkCase(run_fault, phone_executables=PHONE_EXECUTABLES), run_path)
 
 
+def restart_node(deployment, injector, node):
+    effects = [Effect.PROXY_FAILURE] if node.role == "proxy" else []
+    with injector.record_fault("upgrade", [node.name], *effects):
+        node.send_signal(signal.SIGTERM)
+        node.wait_for_exit(timeout_s=90)
+        node.restart()
+        deployment.wait_until_healthy()
+
+
 def upgrade_edge_nodes(deployment, injector, names):
     deployment.executable = SIGEDGE
     for name in names:
         node = deployment.nodes[name]
-        effects = [Effect.PROXY_FAILURE] if node.role == "proxy" else []
-        with injector.record_fault("upgrade", [name], *effects):
-            node.send_signal(signal.SIGTERM)
-            node.wait_for_exit(timeout_s=90)
-            node.command[node.command.index(str(RELEASED_SIGEDGE))] = str(SIGEDGE)
-            node.restart()
-            deployment.wait_until_healthy()
+        node.command[node.command.index(str(RELEASED_SIGEDGE))] = str(SIGEDGE)
+        restart_node(deployment, injector, node)
         time.sleep(MIXED_TRAFFIC_S)  # Each mix of versions carries traffic.
 
 
@@ -65,11 +70,28 @@ def upgrade_core_nodes(deployment, injector):
         time.sleep(MIXED_TRAFFIC_S)
 
 
-@pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
-def test_calls_of_all_releases_survive_rolling_upgrade(run_path, order):
+def convert_to_cell(deployment, injector):
+    """Follow "Changing cells" in docs/regions.md."""
+    deployment.run_admin_command("cell", "init", "west-a", "--region", "west")
+    for name in deployment.list_names("gateway", "store", "proxy", "control"):
+        node = deployment.nodes[name]
+        host_directory = deployment.update_host_files(name)
+        node.command = [
+            *deployment.hosts[name].command_prefix,
+            str(SIGEDGE), "cluster", "exec", name, "--dir", str(host_directory),
+        ]
+        restart_node(deployment, injector, node)
+    status = run_sigedge("status", "--json", "--dir", deployment.plan_directory)
+    (cell,) = json.loads(status.stdout)["cells"]
+    assert (cell["name"], cell["ready_nodes"]) == ("west-a", len(deployment.nodes))
+
+
+@pytest.mark.parametrize("order", [*UPGRADE_ORDERS, "store-proxy-gateway"])
+def test_calls_of_all_releases_survive_rolling_upgrade_to_a_cell(run_path, order):
     def upgrade_nodes(deployment, injector):
         upgrade_edge_nodes(deployment, injector, deployment.list_names(*order.split("-")))
         upgrade_core_nodes(deployment, injector)
+        convert_to_cell(deployment, injector)
 
     case = NetworkCase(
         upgrade_nodes, node_executable=RELEASED_SIGEDGE, phone_executables=PHONE_EXECUTABLES,

@@ -11,7 +11,8 @@ import pytest
 import sigedge
 from harness.processes import SIGEDGE
 from harness.releases import (
-    OLDEST_PHONE_TREE, PHONE_EXECUTABLES, RELEASED_SIGEDGE, RELEASED_TREE, require_release,
+    OLDEST_PHONE_TREE, PHONE_EXECUTABLES, RELEASED_SIGEDGE, RELEASED_TREE, UPGRADE_ORDERS,
+    require_release,
 )
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
@@ -64,7 +65,7 @@ async def record_upgrade(cluster, agent_addresses, roles):
     return record
 
 
-@pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
+@pytest.mark.parametrize("order", [*UPGRADE_ORDERS, "store-proxy-gateway"])
 @pytest.mark.usefixtures("disable_garbage_collection")
 def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
     assert {RELEASED_TREE, OLDEST_PHONE_TREE} & set(Path(sigedge.__file__).parents)
