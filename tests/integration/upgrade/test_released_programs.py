@@ -141,7 +141,8 @@ def test_compiled_c_example_runs_on_the_current_library(tcp_cluster):
 
 
 def test_python_example_runs_on_the_current_package(tcp_cluster):
-    source = re.search(r"(?s)```python\n(.*?)```", read_released_file("clients/python/README.md"))[1]
+    readme = read_released_file("clients/python/README.md")
+    source = re.search(r"(?s)```python\n(.*?)```", readme)[1]
     source = source.replace("7400", str(tcp_cluster.proxies[0].address.port))
     python_path = f"PYTHONPATH={REPOSITORY_ROOT / 'clients/python'}"
     answer_request(tcp_cluster, ["env", python_path, sys.executable, "-c", source])
