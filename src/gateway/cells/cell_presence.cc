@@ -11,17 +11,17 @@ void PresenceQueries::start_query(MonotonicTime now, const EndpointId& endpoint,
 }
 
 void PresenceQueries::record_report(std::uint32_t query_number, bool is_present) {
-  const std::size_t index = (query_number - first_number_) % kFirstCellQueryNumber;
-  if (index >= queries_.size() || !queries_[index].callback) return;
-  Query& query = queries_[index];
-  query.is_present = is_present;
-  if (is_present || --query.awaited_count == 0) finish_query(query);
+  const auto entry = queries_.find(query_number);
+  if (entry == queries_.end()) return;
+  entry->second.is_present = is_present;
+  if (is_present || --entry->second.awaited_count == 0)
+    finished_queries_.push_back(std::move(queries_.extract(entry).mapped()));
 }
 
 void PresenceQueries::handle_tick(MonotonicTime now) {
-  for (; !queries_.empty() && queries_.front().expires_at <= now; ++first_number_) {
-    if (queries_.front().callback) finish_query(queries_.front());
-    queries_.pop_front();
+  for (auto entry = queries_.begin(); entry != queries_.end();) {
+    if (const auto current = entry++; current->second.expires_at <= now)
+      finished_queries_.push_back(std::move(queries_.extract(current).mapped()));
   }
 }
 
@@ -36,15 +36,12 @@ void PresenceQueries::run_callbacks(MonotonicTime now) {
 }
 
 void PresenceQueries::send_query(MonotonicTime now, Query query, QueryScope scope) {
-  const auto number =
-      static_cast<std::uint32_t>(first_number_ + queries_.size()) | kFirstCellQueryNumber;
-  query.expires_at = now + timing::kMaxTrunkDelay;
+  const std::uint32_t number = query_count_++ | kFirstCellQueryNumber;
+  query.expires_at = now + (scope == QueryScope::kCandidates ? timing::kMaxTrunkDelay
+                                                             : timing::kTrunkSilenceTimeout);
   query.awaited_count = relay_.query_presence(now, {query.endpoint, number}, scope);
-  if (queries_.emplace_back(std::move(query)).awaited_count == 0) finish_query(queries_.back());
-}
-
-void PresenceQueries::finish_query(Query& query) {
-  finished_queries_.push_back(std::exchange(query, {.expires_at = query.expires_at}));
+  if (query.awaited_count == 0) return finished_queries_.push_back(std::move(query));
+  queries_.emplace(number, std::move(query));
 }
 
 }  // namespace sigedge::gateway

@@ -1,22 +1,23 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <map>
 
 #include "gateway/relay/relay.h"
 
 namespace sigedge::gateway {
 
 // Finds out whether a proxy of this cell has a flow of an endpoint, without sending it a message.
-// A proxy that does not answer soon counts as lacking it. It performs no I/O and reads no clock.
+// A proxy counts as lacking it only if it says so, or stays silent for as long as ends a trunk. It
+// performs no I/O and reads no clock.
 class PresenceQueries {
  public:
   using Callback = std::function<void(bool is_present)>;
 
   explicit PresenceQueries(Relay& relay) : relay_(relay) {}
 
-  // The candidates are asked first, whatever the `scope`. A later run_callbacks() invokes
-  // `callback` once.
+  // The candidates are asked first, whatever the `scope`, and only briefly. A later run_callbacks()
+  // invokes `callback` once.
   void start_query(MonotonicTime now, const EndpointId& endpoint, QueryScope scope,
                    Callback callback);
   // As in RelayOutput. It does not call the Relay.
@@ -31,18 +32,17 @@ class PresenceQueries {
   struct Query {
     EndpointId endpoint;
     bool may_ask_all = false;
-    Callback callback;  // Null once the query has finished.
+    Callback callback;
     MonotonicTime expires_at;
     std::size_t awaited_count = 0;
     bool is_present = false;
   };
 
   void send_query(MonotonicTime now, Query query, QueryScope scope);
-  void finish_query(Query& query);
 
   Relay& relay_;
-  std::deque<Query> queries_;  // With consecutive numbers.
-  std::uint32_t first_number_ = 0;
+  std::map<std::uint32_t, Query> queries_;  // The unfinished ones, by number.
+  std::uint32_t query_count_ = 0;
   std::vector<Query> finished_queries_;
 };
 

@@ -43,7 +43,12 @@ CellIdList list_candidate_cells(const CellMap& map, const EndpointId& endpoint,
     add_cell(map.find_partner(*home));
     if (current_home != nullptr) {
       add_cell(map.find_partner(*current_home));
+      // The phone is there if it renewed before the latest change of one weight.
+      add_cell(map.find_home(key, home->region, /*excluded=*/current_home));
       if (!cells.is_in_dialog) return candidates;
+    }
+    for (const Cell& cell : map.get_cells()) {
+      if (cell.region == home->region) add_cell(&cell);
     }
   }
   // The same applies if the token's cell has been removed, or its whole region drained.

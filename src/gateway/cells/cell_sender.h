@@ -12,8 +12,8 @@ namespace sigedge::gateway {
 
 using CellIdList = absl::InlinedVector<CellId, 4>;
 
-// Returns the cells that may serve `endpoint`, the likeliest first. They are at most four, and
-// inside a dialog one more for each region.
+// Returns the cells that may serve `endpoint`, the likeliest first. They are at most five. Inside a
+// dialog, they include the rest of the token's region, and one cell of each other region.
 CellIdList list_candidate_cells(const CellMap& map, const EndpointId& endpoint,
                                 const sip::RecipientCells& cells);
 

@@ -79,11 +79,12 @@ bool CellMap::is_guest_cell(CellId id) const {
   return cell != nullptr && cell->partner == local_id_;
 }
 
-const Cell* CellMap::find_home(HomeKey key, std::string_view region) const {
+const Cell* CellMap::find_home(HomeKey key, std::string_view region, const Cell* excluded) const {
   const Cell* home = nullptr;
   double best_score = 0;
   for (const Cell& cell : cells_) {
-    const double score = cell.region == region ? compute_cell_score(key, cell) : 0;
+    const double score =
+        cell.region == region && &cell != excluded ? compute_cell_score(key, cell) : 0;
     if (score <= best_score) continue;
     home = &cell;
     best_score = score;

@@ -67,7 +67,9 @@ class CellMap {
 
   // Returns the cell of `key` in `region` by weighted rendezvous hashing, or nullptr if no
   // cell of `region` has a weight. A change of one weight moves endpoints only to or from its cell.
-  [[nodiscard]] const Cell* find_home(HomeKey key, std::string_view region) const;
+  // The result is that of a map in which any `excluded` cell has weight 0.
+  [[nodiscard]] const Cell* find_home(HomeKey key, std::string_view region,
+                                      const Cell* excluded = nullptr) const;
   // Returns find_home() for each region that has one.
   [[nodiscard]] std::vector<const Cell*> list_homes(HomeKey key) const;
 

@@ -49,7 +49,8 @@ class CellDeployment {
     }
 
     bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
-      post_task(1ms, [this, bytes = copy_bytes(message)] { test.receive_at_proxy(*this, bytes); });
+      post_task(trunk_delay,
+                [this, bytes = copy_bytes(message)] { test.receive_at_proxy(*this, bytes); });
       return true;
     }
     void close_trunk(TrunkId /*trunk_id*/) override { has_trunk = false; }
@@ -112,6 +113,7 @@ class CellDeployment {
     bool has_trunk = false;
     bool has_unread_input = false;
     bool has_path_watch = false;
+    Duration trunk_delay = 1ms;  // Towards the proxy.
     MonotonicTime heartbeat_at;
     std::multimap<MonotonicTime, std::function<void()>> tasks;
     std::map<CellLinkId, Gateway*> peers;

@@ -229,6 +229,23 @@ TEST_F(CellRouterTest, AsksThePartnerAsSoonAsTheHomesProxiesDiscardOrDoubtAMessa
   EXPECT_EQ(phone_input_.size(), 6U);
 }
 
+TEST_F(CellRouterTest, RingsAGuestWhoseProxiesAnswerLate) {
+  start_cells();
+  phones_[1] = Phone::kPresent;
+  gateways_[2].trunk_delay = gateways_[3].trunk_delay = 1s;
+  send_request("INVITE", 0, 0);
+  EXPECT_THAT(list_core_input(), testing::Not(testing::Contains("430 no-flow in 0")));
+  EXPECT_THAT(list_phone_input(), testing::Contains("INVITE in 1"));
+}
+
+TEST_F(CellRouterTest, AnswersForAnOfflinePhoneWhileThePartnersProxyIsSilent) {
+  start_cells();
+  gateways_[2].trunk_delay = gateways_[3].trunk_delay = 1min;
+  send_request("MESSAGE", 0, 0);
+  EXPECT_THAT(list_core_input(), ElementsAre("430 no-flow in 0"));
+  EXPECT_LT(get_core_delay(), 3s);
+}
+
 TEST_F(CellRouterTest, RingsAPhoneThatHasReturnedFromThePartner) {
   start_cells();
   phones_[1] = Phone::kPresent;
@@ -306,13 +323,34 @@ TEST_F(CellRouterTest, FindsAPhoneThatAChangeOfWeightsHasMoved) {
   EXPECT_THAT(list_phone_input(), ElementsAre("INVITE in 3", "INVITE in 4"));
 }
 
-// Expected to fail: neither the token nor today's weights name the cell of an earlier change.
-TEST_F(CellRouterTest, FindsAPhoneBetweenTwoChangesOfWeights) {
-  start_cells(9);
+TEST_F(CellRouterTest, FindsAPhoneInACallBetweenTwoChangesOfWeights) {
+  start_cells(12);
   cells_[0].weight = cells_[3].weight = 0;
   reload_cell_map();
   phones_[3] = Phone::kPresent;
   send_dialog_request("BYE", 0, 0);
+  EXPECT_THAT(list_phone_input(), ElementsAre("BYE in 3"));
+}
+
+TEST_F(CellRouterTest, FindsAPhoneThatACancelledDrainHasMoved) {
+  start_cells(9);
+  const HomeKey key = get_home_key(endpoint_);
+  const auto home = static_cast<std::size_t>(make_cell_map(0)->find_home(key, "region-0")->id);
+  const std::uint16_t weight = std::exchange(cells_[home].weight, 0);
+  phones_[static_cast<std::size_t>(make_cell_map(0)->find_home(key, "region-0")->id)] =
+      Phone::kPresent;
+  cells_[home].weight = weight;
+  send_request("INVITE", 1, home);
+  EXPECT_THAT(phone_input_, testing::SizeIs(1));
+}
+
+// Expected to fail: outside a dialog, only three cells of the region are asked.
+TEST_F(CellRouterTest, FindsAnIdlePhoneBetweenTwoDrainsOfItsCells) {
+  start_cells(12);
+  cells_[0].weight = cells_[3].weight = 0;
+  reload_cell_map();
+  phones_[3] = Phone::kPresent;
+  send_request("INVITE", 0, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(phone_input_, testing::SizeIs(1)), "phone_input_");
 }
 
