@@ -35,7 +35,11 @@ CellIdList list_candidate_cells(const CellMap& map, const EndpointId& endpoint,
   };
   const Cell* home = map.find_cell(cells.home);
   add_cell(home);
-  if (is_listener_endpoint(endpoint)) return candidates;
+  // Its client reconnects to any listener of the service name, and then registers again.
+  if (is_listener_endpoint(endpoint)) {
+    for (const Cell& cell : map.get_cells()) add_cell(cells.is_in_dialog ? &cell : nullptr);
+    return candidates;
+  }
   const HomeKey key = get_home_key(endpoint);
   if (home != nullptr) {
     const Cell* current_home = map.find_home(key, home->region);
@@ -141,7 +145,10 @@ void CellSender::advance_lookups(MonotonicTime now) {
 
 CellId CellSender::select_first_cell(MonotonicTime now, const sip::FlowMessage& message) {
   const sip::RecipientCells cells = message.cells.value_or(sip::RecipientCells{local_cell_});
-  const CellId* location = locations_.find_value(message.key.endpoint);
+  // Another cell's listener can still hold a connection that the client has replaced.
+  const CellId* location = is_listener_endpoint(message.key.endpoint) && !cells.is_in_dialog
+                               ? nullptr
+                               : locations_.find_value(message.key.endpoint);
   const CellId cell = cells.serving_cell.value_or(location != nullptr ? *location : cells.home);
   const bool is_unreachable =
       cell != local_cell_ && client_.connect_cell(now, cell) == CellState::kUnreachable;

@@ -13,7 +13,8 @@ namespace sigedge::gateway {
 using CellIdList = absl::InlinedVector<CellId, 4>;
 
 // Returns the cells that may serve `endpoint`, the likeliest first. They are at most five. Inside a
-// dialog, they include the rest of the token's region, and one cell of each other region.
+// dialog, they include the rest of the token's region, and one cell of each other region, or
+// for a listener's client every cell.
 CellIdList list_candidate_cells(const CellMap& map, const EndpointId& endpoint,
                                 const sip::RecipientCells& cells);
 

@@ -203,9 +203,54 @@ def test_listeners_client_is_reached_from_another_region(network, start_phone):
     context = make_tls_context(cluster, cluster.issue_phone_credential("sip:desk@sigedge.test"))
     with ListenerClient(context, "desk").connect(*cluster.get_cell_nodes(2, "listener")) as client:
         client.register_contact()
-        request = sender.send_request("MESSAGE", client.uri)
-        client.send_message(client.receive_final_message(request).make_response(200))
-        assert sender.receive_response(request).status_code == 200
+        answer_request(client, sender, sender.send_request("MESSAGE", client.uri))
+
+
+@contextlib.contextmanager
+def reconnect_in_a_call(network, caller, user, closes_connection):
+    """Yield the client on cell 2's listener, and a call that it has answered on cell 1's."""
+    cluster = network.cluster
+    context = make_tls_context(cluster, cluster.issue_phone_credential(f"sip:{user}@sigedge.test"))
+    with ListenerClient(context, user) as old_client, ListenerClient(context, user) as client:
+        old_client.connect(*cluster.get_cell_nodes(1, "listener")).register_contact()
+        invite = caller.send_request("INVITE", client.uri)
+        received_invite = old_client.receive_final_message(invite)
+        old_client.send_message(received_invite.make_response(200, [client.contact]))
+        answer = caller.receive_response(invite)
+        caller.send_in_dialog("ACK", answer)
+        old_client.receive_message()
+        if closes_connection:
+            old_client.close()
+        client.connect(*cluster.get_cell_nodes(2, "listener")).register_contact()
+        yield client, answer
+
+
+def answer_request(client, sender, request):
+    client.send_message(client.receive_final_message(request).make_response(200))
+    assert sender.receive_response(request).status_code == 200
+
+
+@pytest.mark.parametrize("closes_connection", [
+    True,
+    pytest.param(False, marks=[
+        pytest.mark.slow,
+        pytest.mark.xfail(
+            strict=True, raises=TimeoutError, reason="the first listener keeps the old connection"
+        ),
+    ]),
+])
+def test_listeners_client_keeps_its_call_in_another_cell(network, start_phone, closes_connection):
+    caller = start_phone(region=0)
+    user = f"desk-{closes_connection}"
+    with reconnect_in_a_call(network, caller, user, closes_connection) as (client, answer):
+        answer_request(client, caller, caller.send_in_dialog("BYE", answer))
+
+
+def test_new_request_avoids_a_connection_that_the_client_has_replaced(network, start_phone):
+    caller = start_phone(region=0)
+    with reconnect_in_a_call(network, caller, "mobile", closes_connection=False) as (client, _):
+        for _ in range(8):  # Each gateway worker gets some.
+            answer_request(client, caller, caller.send_request("MESSAGE", client.uri))
 
 
 def test_pushed_app_in_another_region_rings_when_it_wakes(network, start_phone):
