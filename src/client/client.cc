@@ -117,7 +117,10 @@ std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView da
   for (Flow* flow : {current_flow_.get(), next_flow_.get(), previous_flow_.get()}) {
     if (flow == nullptr || flow->get_id() != header->flow_id) continue;
     PlaintextBuffer buffer;
+    const bool was_guest = flow->is_guest();
     const auto received = flow->receive_datagram(now, *header, datagram, path, buffer);
+    if (flow == current_flow_.get() && flow->is_guest() != was_guest)
+      sender_.redate_messages(now, kGatewayPeer, flow->get_cluster_time(now));
     if (received) handle_frames(now, *flow, *received);
     flow->send_due_datagrams(now, sender_.get_pending_count() != 0);
     if (!received) return received.error();

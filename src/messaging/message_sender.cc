@@ -236,6 +236,21 @@ void MessageSender::resend_overdue_messages(MonotonicTime now, const EndpointId&
   });
 }
 
+void MessageSender::redate_messages(MonotonicTime now, const EndpointId& peer,
+                                    ClusterTime cluster_time) {
+  // Exceeds the error of `cluster_time`.
+  constexpr Duration kClockMargin = 1s;
+  visit_messages(peer, [&](PendingMessage& message) {
+    if (!message.first_sent_at) return;
+    const ClusterTime sent_at = cluster_time - (now - *message.first_sent_at);
+    const ClusterTime deadline = cluster_time + (message.expires_at - now);
+    if (message.deadline < sent_at - kClockMargin ||
+        message.deadline > deadline + timing::kMaxTimeToDeadline + kClockMargin) {
+      message.deadline = deadline;
+    }
+  });
+}
+
 void MessageSender::cancel_message(const EndpointId& peer, std::uint64_t message_number) {
   PendingMessage* message = find_message(peer, message_number);
   if (message != nullptr) finish_message(*message, SendOutcome::kTimedOut);

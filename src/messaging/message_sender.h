@@ -146,6 +146,9 @@ class MessageSender {
   // Sends at once, through the best route, the messages for `peer` that are unsent or have timed
   // out.
   void resend_overdue_messages(MonotonicTime now, const EndpointId& peer);
+  // The receivers of `peer` now follow another clock, which shows `cluster_time`. Dates by that
+  // clock each message of which they have rejected every copy, so that none has two deadlines (I8).
+  void redate_messages(MonotonicTime now, const EndpointId& peer, ClusterTime cluster_time);
   // Completes the message, if it is pending, with SendOutcome::kTimedOut.
   void cancel_message(const EndpointId& peer, std::uint64_t message_number);
   // Completes every message for `peer`, with SendOutcome::kUnreachable if no proxy forwarded it.

@@ -226,7 +226,9 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     proxy.gateway_name = name != nullptr ? std::optional(*name) : std::nullopt;
     if (name != nullptr && name->diversion_quorum == 0) ++proxy.undivertible_count;
     latest_message_deadline = fragment->deadline;
-    if (proxy.has_gateway && is_gateway_acknowledging)
+    const Duration remaining_time = fragment->deadline - (get_cluster_time() + proxy.clock_error);
+    const bool is_timely = remaining_time > 0s && remaining_time <= timing::kMaxTimeToDeadline;
+    if (proxy.has_gateway && is_gateway_acknowledging && (is_timely || !checks_deadlines))
       reply.emplace_back(AckFrame{fragment->message_id});
   }
   if (!proxy.has_gateway) reply.emplace_back(UnavailableFrame{});

@@ -86,6 +86,7 @@ class FakeCluster : private ClientOutput {
   bool has_capacity = true;
   bool has_planner = true;  // Otherwise the proxies are of release 0.4.0.
   bool has_address_tokens = false;
+  bool checks_deadlines = false;  // Each proxy's gateways have its clock.
   bool is_dual_stack = false;
   KeepalivePolicy keepalive_policy;
   bool is_gateway_acknowledging = true;

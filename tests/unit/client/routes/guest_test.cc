@@ -1,5 +1,6 @@
 // When a phone moves to its partner cell and back, and what that costs.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/routes/cell_selector.h"
@@ -39,6 +40,43 @@ TEST_F(GuestTest, MessageReachesThePartnerWithinTheTakeoverBound) {
   EXPECT_TRUE(cluster_.get_status().is_guest);
   EXPECT_EQ(count_routes(cluster_.partner_indexes), 3);
   EXPECT_EQ(cluster_.connection_count, 1);
+}
+
+// Returns how long a message takes whose home has just failed.
+Duration send_across_clocks(Duration partner_clock_error) {
+  FakeCluster cluster;
+  cluster.checks_deadlines = true;
+  cluster.add_partner_cell();
+  for (const int index : cluster.partner_indexes)
+    cluster.proxies[index].clock_error = partner_clock_error;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+  return cluster.send_message();
+}
+
+TEST(GuestClockTest, PendingMessageReachesAPartnerWithAnotherClock) {
+  for (const Duration error : {-3600s, -90s, -32s, -20s, 5s, 12s, 90s, 3600s})
+    EXPECT_LT(send_across_clocks(error), timing::kMaxTakeoverDelay) << error / 1s;
+}
+
+// Expected to fail: the partner may have accepted an earlier copy, so the deadline must stay (I8).
+TEST(GuestClockTest, PendingMessageReachesAPartnerWhoseClockDiffersByAboutItsTimeout) {
+  for (const Duration error : {-30s, 9s}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(send_across_clocks(error), timing::kMaxTakeoverDelay),
+                            "send_across_clocks");
+  }
+}
+
+// Expected to fail: a partner cannot say that it lacks a record, and the budget cannot pay for an
+// earlier admission check.
+TEST_F(GuestTest, UncopiedFlowIsReplacedWithinASipTransaction) {
+  for (FakeCluster::Proxy& proxy : cluster_.proxies) proxy.has_record = false;
+  set_home_running(false);
+  cluster_.submit_message(500);
+  const Duration delay = cluster_.run_until([&] { return cluster_.handshake_count == 2; });
+  EXPECT_LT(delay, 5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 32s), "delay");
 }
 
 TEST_F(GuestTest, IdlePhoneIsReachableWithinAnIntervalAndTheTakeoverBound) {
