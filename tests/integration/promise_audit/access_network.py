@@ -114,7 +114,7 @@ class AccessNetwork(contextlib.ExitStack):
 
     def __init__(self, record: NetworkRecord, loss_probability: float) -> None:
         super().__init__()
-        self._loss_probability = loss_probability
+        self.loss_probability = loss_probability
         self._blocks_udp = False
         self._mtu = DEFAULT_MTU
         self._record = record
@@ -207,7 +207,7 @@ class AccessNetwork(contextlib.ExitStack):
             (destination_port, source_ip, source_port) if is_downlink
             else (source_port, destination_ip, destination_port)
         )
-        is_dropped = self._loss_random.random() < self._loss_probability or any(
+        is_dropped = self._loss_random.random() < self.loss_probability or any(
             start_time <= now < end_time for start_time, end_time in link.record.gaps
         )
         is_dropped |= len(data) > self._mtu

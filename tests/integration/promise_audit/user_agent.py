@@ -188,7 +188,7 @@ class UserAgent:
     async def _ring_and_answer(self, server: ServerTransaction, call: Call) -> None:
         request = server.request
         # The list ends with the caller's core node, a phone's gateway and the caller.
-        ports = re.findall(r"P [\d.]+:(\d+)", get_header(request, "Via"))
+        ports = re.findall(r"[PS] [\d.]+:(\d+)", get_header(request, "Via"))
         core_port = int(ports[-2 if call.caller == CARRIER_URI else -3])
         self._record.ringings.append(Ringing(call.call_id, time.monotonic(), core_port))
         self.dialogs[call.call_id] = Dialog(

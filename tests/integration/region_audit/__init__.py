@@ -1,0 +1,1 @@
+"""Checks docs/regions.md from outside the product, with the parties of promise_audit."""
