@@ -54,6 +54,22 @@ Result<CellId> plan_requested_cell(cluster::Plan& plan, const CellArguments& arg
                                 report_differing_key);
 }
 
+// A repeated `cell add` only waits for the cell.
+Result<> check_repeated_arguments(const cluster::Plan& plan, const cluster::CellOptions& cell,
+                                  const CellArguments& arguments) {
+  const auto partner = find_partner(plan, arguments.partner_name);
+  if (!partner) return partner.error();
+  if ((arguments.region.empty() || arguments.region == cell.region) &&
+      arguments.weight.value_or(cell.weight) == cell.weight &&
+      (arguments.partner_name.empty() || *partner == cell.partner)) {
+    return {};
+  }
+  return make_error(
+      "{} is already planned with another region, weight or partner; run `sigedge cell set` or "
+      "`sigedge cell remove`",
+      cell.name);
+}
+
 }  // namespace
 
 Result<> initialize_cells(cluster::Plan& plan, const CellArguments& arguments) {
@@ -72,7 +88,11 @@ Result<> add_cell(cluster::Plan& plan, const CellArguments& arguments,
   if (cell_id && !plan.get_cell(*cell_id).is_joining)
     return make_error("cell is {}, expected a new name; `sigedge cell set` changes a cell",
                       arguments.name);
-  if (!cell_id) {
+  if (cell_id) {
+    if (Result<> checked = check_repeated_arguments(plan, plan.get_cell(*cell_id), arguments);
+        !checked)
+      return checked;
+  } else {
     cell_id = plan_requested_cell(plan, arguments, plan_arguments);
     if (!cell_id) return cell_id.error();
     const cluster::Plan cell_plan = plan.select_cell(*cell_id);

@@ -11,7 +11,7 @@ namespace {
 // Names are not resolved, so that another cell's DNS cannot stop a node's start.
 std::vector<CellNode> read_cell_nodes(const ConfigValue& array) {
   std::vector<CellNode> nodes;
-  for (const ConfigValue& table : array.read_array(1, 1024)) {
+  for (const ConfigValue& table : array.read_array(1, kMaxCellNodeCount)) {
     CellNode& node =
         nodes.emplace_back(CellNode{table["name"].read_name(), table["zone"].read_name()});
     for (const ConfigValue& value : table["addresses"].read_array(1, 2)) {

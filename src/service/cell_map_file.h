@@ -15,6 +15,8 @@
 
 namespace sigedge::service {
 
+inline constexpr std::size_t kMaxCellNodeCount = 1024;  // Of each role.
+
 // `local_name` is the name of the reader's cell.
 Result<CellMap> read_cell_map_file(const std::string& path, std::string_view local_name);
 

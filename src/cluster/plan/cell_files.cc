@@ -1,6 +1,7 @@
 #include "cluster/plan/cell_files.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -82,6 +83,16 @@ Result<CellMap> make_cell_map(const Plan& plan) {
       return make_error(
           "{} would have no planned proxy, gateway or store, expected at least one of each",
           cell.name);
+    if (const std::size_t count = std::max(cell.proxies.size(), cell.gateways.size());
+        count > service::kMaxCellNodeCount) {
+      return make_error("{} would have {} nodes of one role, expected at most {}", cell.name, count,
+                        service::kMaxCellNodeCount);
+    }
+    for (const Cell& other : cells) {
+      if (other.region != cell.region && absl::EqualsIgnoreCase(other.region, cell.region))
+        return make_error("region is {}, expected {} or a name that differs in more than case",
+                          cell.region, other.region);
+    }
   }
   const CellId first_id = cells.front().id;
   return CellMap::create(std::move(cells), first_id);

@@ -121,8 +121,11 @@ Result<> validate_hosts(const PlanOptions& options) {
       return make_error("host {} has the target cell:{}, expected a cell of the plan", host.name,
                         static_cast<int>(host.cell_id));
     }
+    // Under another name, a new cell's host may have the address of a removed cell's.
+    const bool is_removed =
+        !options.cells.empty() && options.cells[static_cast<std::size_t>(host.cell_id)].is_removed;
     if (!names.insert(host.name).second ||
-        (options.base_port != 0 && !ips.insert(host.ip).second)) {
+        (options.base_port != 0 && !is_removed && !ips.insert(host.ip).second)) {
       return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
                         host.format_address());
     }
