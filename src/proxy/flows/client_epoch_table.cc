@@ -12,7 +12,7 @@ void ClientEpochTable::promote_candidate(Flow& flow) {
   entry.current = entry.candidate;
   flow.window = std::exchange(entry.candidate_window, DenseReplayWindow(flow.window.get_highest()));
   flow.keys.epoch_number = 0;
-  flow.has_path = false;
+  flow.has_path = flow.was_displaced = false;
   ++promotion_count_;
 }
 

@@ -24,7 +24,7 @@ class ClientEpochTest : public WorkerTest {
   }
 
   [[nodiscard]] AeadKey derive_key(const DatagramHeader& header) const {
-    return derive_traffic_key(record_.secret, header.direction, record_.flow_id, header.epoch,
+    return derive_traffic_key(record_.secret, header.direction, header.flow_id, header.epoch,
                               header.client_epoch);
   }
 
@@ -39,6 +39,7 @@ class ClientEpochTest : public WorkerTest {
     ByteWriter writer(plaintext);
     write_frame(writer, frame);
     const DatagramHeader header{.direction = Direction::kUplink,
+                                .flow_id = record_.flow_id,
                                 .epoch = worker_->get_epoch(),
                                 .client_epoch = process.get_client_epoch()};
     DatagramBuffer buffer;
@@ -61,7 +62,7 @@ class ClientEpochTest : public WorkerTest {
   std::pair<ClientEpoch, std::uint16_t> find_downlink_recipient() {
     replies_.clear();
     send_downlink_ack();
-    return {replies_.at(0).header.client_epoch, replies_.at(0).path.address.port};
+    return {replies_.back().header.client_epoch, replies_.back().path.address.port};
   }
 
   void evict_flow() {
@@ -178,6 +179,23 @@ TEST_F(ClientEpochTest, RejectsDatagramWithAnotherClientEpochInItsHeader) {
   datagram[kDatagramHeaderSize] ^= 1;
   send_from_phone(datagram);
   EXPECT_EQ(get_drop_count(DropReason::kAuthentication), 1);
+}
+
+TEST_F(ClientEpochTest, ResumedOlderFlowGetsDownlinkAfterTheNewerFlowsProcessHasCrashed) {
+  validate_first_path();
+  const FlowRecord older_record = record_;
+  advance_time(1s);
+  record_.created_at += 1s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  answer_challenge(replies_.back());
+  ASSERT_EQ(find_downlink_recipient().second, kSecondPath.address.port);
+
+  advance_time(1s);
+  record_ = older_record;
+  validate_process(start_process(kFirstNumber), kFirstPath);
+  advance_time(5s);
+  EXPECT_EQ(find_downlink_recipient(), std::pair(ClientEpoch{1}, kFirstPath.address.port));
 }
 
 }  // namespace
