@@ -110,6 +110,10 @@ def generate_route_mutations() -> Mutations:
         Packet(start_time + 1, ips[0], False, False, CLOSE_SIZE, "", False, epoch=ips[0])
     )
     yield route_checks.check_second_route, closed
+    challenged = make_record(ips[:2], SECOND_ROUTE_S + 1)
+    packets = challenged.links["sip:phone"].packets
+    packets[-2:] = [packets[-2]._replace(time=start_time + 0.06, size=83, is_dropped=True)]
+    yield route_checks.check_second_route, challenged
     expired = make_record(ips[:3], SECOND_ROUTE_S + 2)
     expired.links["sip:phone"].nat_timeout_s = 1
     yield route_checks.check_second_route, expired

@@ -16,6 +16,9 @@ from promise_audit.record import SECOND_ROUTE_S, THIRD_ROUTE_S, Effect
 Interval = tuple[float, float]
 
 ADDRESS_TOKEN_LIFETIME_S = 600
+# A keepalive with a PATH_RESPONSE is larger than an ACK and smaller than a SIP message.
+PATH_RESPONSE_SIZES = range(83, 200)
+MAX_RESPONSE_DELAY_S = 0.25
 
 
 class RouteSample(NamedTuple):
@@ -26,11 +29,23 @@ class RouteSample(NamedTuple):
     failed_proxies: frozenset[str]
 
 
+def is_answered(link: AccessRecord, downlink: Packet) -> bool:
+    """Return whether the phone treated `downlink` as a challenge, even if its answer was lost."""
+    arrival_time = downlink.time + link.rtt_s / 2
+    return any(
+        arrival_time <= packet.time <= arrival_time + MAX_RESPONSE_DELAY_S
+        and (packet.proxy_ip, packet.is_downlink) == (downlink.proxy_ip, False)
+        and packet.size in PATH_RESPONSE_SIZES
+        for packet in link.packets
+    )
+
+
 @dataclass
 class _Path:
     """One proxy on one transport. It validates the phone's address in three datagrams of one epoch:
     its own, the phone's answer, and its reply. Until `token_end_time`, the grant's address token
-    replaces the first two for a phone that has the proxy's epoch."""
+    replaces the first two for a phone that has the proxy's epoch. The proxy's first datagram is
+    then no challenge, so the phone does not answer it."""
 
     token_end_time: float
     epoch: str = ""
@@ -40,16 +55,17 @@ class _Path:
     failed_epoch: str | None = None
     mapping_end_time: float = 0
 
-    def record_packet(self, packet: Packet, nat_timeout_s: float, has_failed: bool) -> None:
+    def record_packet(self, packet: Packet, link: AccessRecord, has_failed: bool) -> None:
         if not packet.is_downlink:
             self.uplink_epoch = packet.epoch
-            self.mapping_end_time = math.inf if packet.is_tcp else packet.time + nat_timeout_s
+            self.mapping_end_time = math.inf if packet.is_tcp else packet.time + link.nat_timeout_s
         if packet.size == MTU_PROBE_SIZE:
             return
         if packet.is_downlink:
             has_answer = (
                 self.step_count >= 2 if packet.epoch == self.epoch
                 else packet.epoch == self.uplink_epoch and packet.time < self.token_end_time
+                and not is_answered(link, packet)
             )
             self.epoch, self.step_count = packet.epoch, 3 if has_answer else 1
             if not has_failed or packet.epoch != self.failed_epoch:
@@ -113,7 +129,7 @@ def compute_route_history(record: NetworkRecord, link: AccessRecord) -> list[Rou
                 path.failed_epoch = path.epoch
         for packet in packets.get(time, []):
             path = paths[packet.proxy_ip, packet.is_tcp]
-            path.record_packet(packet, link.nat_timeout_s, packet.proxy_ip in failed_ips)
+            path.record_packet(packet, link, packet.proxy_ip in failed_ips)
             if packet.size == CLOSE_SIZE and not packet.is_downlink:
                 for is_tcp in (False, True):
                     paths.pop((packet.proxy_ip, is_tcp), None)
