@@ -4,6 +4,7 @@ import pytest
 
 from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT
 
+PLATFORM_DIRECTORY = REPOSITORY_ROOT / "build/platforms"
 # scripts/test-platforms builds all but the first.
 PLATFORMS: list[object] = [
     "native",
@@ -11,11 +12,14 @@ PLATFORMS: list[object] = [
 ]
 
 
+def is_bridge_built(platform: str) -> bool:
+    return (PLATFORM_DIRECTORY / platform / "command").exists()
+
+
 def get_bridge_command(platform: str) -> list[str]:
     """Skip the test unless the bridge is built for `platform`."""
     if platform == "native":
         return [str(BINARY_DIRECTORY / "session_bridge")]
-    path = REPOSITORY_ROOT / "build/platforms" / platform / "command"
-    if not path.exists():
+    if not is_bridge_built(platform):
         pytest.skip(f"run scripts/test-platforms {platform}")
-    return path.read_text().splitlines()
+    return (PLATFORM_DIRECTORY / platform / "command").read_text().splitlines()

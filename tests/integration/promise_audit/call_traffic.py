@@ -48,7 +48,7 @@ class CallTraffic:
             await _receive_datagrams(self.carrier, udp_socket)
 
     async def register_phones(self, cseq_number: int = 1) -> None:
-        await asyncio.gather(*(_register_phone(item, cseq_number) for item in self.phones.values()))
+        await asyncio.gather(*(register_phone(item, cseq_number) for item in self.phones.values()))
 
     async def renew_registrations(self, interval_s: float) -> None:
         """Without this, every call depends on the first bindings."""
@@ -130,7 +130,7 @@ async def run_agent_phone(phone: UserAgent, phone_socket: socket.socket) -> None
         raise ConnectionError(f"the agent of {phone.uri} has closed its connection")
 
 
-async def _register_phone(phone: UserAgent, cseq_number: int) -> None:
+async def register_phone(phone: UserAgent, cseq_number: int) -> None:
     dialog = Dialog(phone.uri, f"<{phone.uri}>;tag=1", f"<{phone.uri}>", f"sip:{DOMAIN}")
     client = ClientTransaction(dialog, f"{cseq_number} REGISTER")
     await phone.run_transaction(client)

@@ -6,7 +6,7 @@ import random
 import socket
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from harness.network_namespace import CapturedDatagram, DatagramCapture
 from harness.ports import Address
@@ -32,7 +32,11 @@ def choose_recent_index(count: int, generator: random.Random) -> int:
     return count - int(count ** generator.random())
 
 
-async def run_capture(record: Record, proxy_addresses: Sequence[Address]) -> None:
+async def run_capture(
+    record: Record,
+    proxy_addresses: Sequence[Address],
+    on_datagram: Callable[[CapturedDatagram], None] = lambda _datagram: None,
+) -> None:
     """Requires a private network namespace."""
     generator = random.Random(2)
     history: collections.deque[CapturedDatagram] = collections.deque(maxlen=HISTORY_SIZE)
@@ -46,6 +50,7 @@ async def run_capture(record: Record, proxy_addresses: Sequence[Address]) -> Non
                 is_phone_protocol = source in proxy_addresses or destination in proxy_addresses
                 if is_phone_protocol and source.host != INJECTION_HOST:
                     record.datagrams.append(_parse_header(source, payload))
+                    on_datagram(captured)
                     if destination.host != INJECTION_HOST:
                         history.append(captured)
             if history:

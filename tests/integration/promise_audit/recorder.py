@@ -60,7 +60,7 @@ async def _record_events(
             traffic, receiver_tasks = await start_traffic(
                 cluster, proxies, agent_addresses, record, tasks
             )
-            sender_tasks = _start_tasks(
+            sender_tasks = start_tasks(
                 tasks, traffic.send_requests(), prober.run_handshakes(tasks), prober.send_probes()
             )
             schedule = FaultSchedule(
@@ -87,13 +87,13 @@ async def start_traffic(
     """Start the core and the phones, and return their tasks once every phone has registered."""
     library_config = _make_client_config(cluster, LIBRARY_IDENTITY, proxies)
     traffic = SipTraffic(record, tasks, cluster.core_address)
-    receiver_tasks = _start_tasks(
+    receiver_tasks = start_tasks(
         tasks,
         traffic.run_core_listener(),
         *(traffic.run_gateway_connection(gateway.address) for gateway in cluster.gateways),
     )
     await asyncio.sleep(CORE_CONNECT_DELAY_S)
-    receiver_tasks += _start_tasks(
+    receiver_tasks += start_tasks(
         tasks,
         traffic.run_library_phone(LIBRARY_IDENTITY, library_config),
         *(traffic.run_agent_phone(*entry) for entry in agent_addresses.items()),
@@ -104,7 +104,7 @@ async def start_traffic(
     return traffic, receiver_tasks
 
 
-def _start_tasks(
+def start_tasks(
     tasks: asyncio.TaskGroup, *coroutines: Coroutine[None, None, None]
 ) -> list[asyncio.Task[None]]:
     return [tasks.create_task(coroutine) for coroutine in coroutines]
