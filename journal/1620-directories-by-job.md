@@ -16,4 +16,6 @@ The move changed the order in the unity builds, which exposed two files that had
 integration tests, and the simulator's digest of 100 seeds, were equal before and after.
 
 **Merging tests.** 31 files went into the file of their feature. A module's tests share one Kamailio network, so a test that leaves it changed
-cannot join others: those of a partitioned node edit its `dispatcher.list`, and keep their file. Tests that only pause a node went into modules that wait for all probes before each test.
+cannot join others: those of a partitioned node edit its `dispatcher.list`, and keep their file. We guessed that waiting for all probes
+before each test would suffice for the tests that only pause a node. That passed without the slow tests, and failed after them: a node that has resumed behaves differently
+for seconds longer. The four tests that came from files of their own now get a network of their own.

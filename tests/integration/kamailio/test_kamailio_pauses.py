@@ -100,23 +100,23 @@ def test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out(network
     assert [carrier.receive_message().status_code for _ in messages] == [404] * len(messages)
 
 
-def test_ack_reaches_the_carrier_if_the_dialogs_node_is_paused(network, start_phone):
+def test_ack_reaches_the_carrier_if_the_dialogs_node_is_paused(new_network, start_new_phone):
     """The ACK of an answered call reaches the callee although the call's core node has failed."""
-    phone, carrier = start_phone(), network.carrier
+    phone, carrier = start_new_phone(), new_network.carrier
     invite = phone.send_request("INVITE", "tel:+15550100")
     carrier.send_response(carrier.receive_request(invite), 200)
     answer = phone.receive_response(invite)
     record_route = "".join(answer.get_values("Record-Route"))
-    (core,) = (core for core in network.cores if str(core.address) in record_route)
+    (core,) = (core for core in new_network.cores if str(core.address) in record_route)
     with pause_processes(core):
         phone.send_in_dialog("ACK", answer)
         while carrier.receive_message(invite, timeout_s=15).get_value("CSeq") != "1 ACK":
             pass
 
 
-def test_message_for_an_unregistered_user_gets_404(network):
+def test_message_for_an_unregistered_user_gets_404(new_network):
     """A request for a user without a binding, while the other core node has just fallen silent."""
-    with pause_processes(network.cores[1]):
-        message = network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")
-        assert get_status_code(network.carrier, message) == 404
-    network.wait_for_probes()  # Kamailio can miss a SIGTERM that directly follows SIGCONT.
+    with pause_processes(new_network.cores[1]):
+        message = new_network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")
+        assert get_status_code(new_network.carrier, message) == 404
+    new_network.wait_for_probes()  # Kamailio can miss a SIGTERM that directly follows SIGCONT.

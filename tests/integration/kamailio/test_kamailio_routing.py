@@ -173,12 +173,15 @@ def wait_for_gateways(network, expected_count):
         )
 
 
-def test_provisional_response_avoids_the_paused_gateway_of_its_invite(network, start_phone):
+def test_provisional_response_avoids_the_paused_gateway_of_its_invite(
+    new_network, start_new_phone
+):
     """Which gateway carries a provisional response of the shipped Kamailio configuration."""
     def count_forwarded_messages(gateway):
         return gateway.get_metric("sigedge_sip_messages_total", direction="uplink")
 
-    phone, carrier, gateways = start_phone(), network.carrier, network.cluster.gateways
+    phone, carrier = start_new_phone(), new_network.carrier
+    gateways = new_network.cluster.gateways
     counts = {gateway: count_forwarded_messages(gateway) for gateway in gateways}
     invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
     received_invite = carrier.receive_request(invite)
@@ -190,7 +193,7 @@ def test_provisional_response_avoids_the_paused_gateway_of_its_invite(network, s
     )
     used_gateway.pause()
     try:
-        wait_for_gateways(network, 1)
+        wait_for_gateways(new_network, 1)
         carrier.send_response(received_invite, 183)
         assert phone.receive_response(invite, 101).status_code == 183
     finally:
@@ -200,9 +203,9 @@ def test_provisional_response_avoids_the_paused_gateway_of_its_invite(network, s
 # A gateway that gets no CPU time for 1.5 s hides the response.
 @pytest.mark.slow
 @pytest.mark.parametrize("uri", ["urn:service:sos", "tel:911"])
-def test_carriers_482_reaches_the_emergency_caller(network, start_phone, uri):
+def test_carriers_482_reaches_the_emergency_caller(new_network, start_new_phone, uri):
     """A carrier's own 482 reaches the caller of an emergency call that has not changed its node."""
-    phone, carrier = start_phone(), network.carrier
+    phone, carrier = start_new_phone(), new_network.carrier
     invite = phone.send_request("INVITE", uri)
     carrier.send_response(carrier.receive_request(invite), 482)
     assert get_status_code(phone, invite) == 482
