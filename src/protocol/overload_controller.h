@@ -23,6 +23,9 @@ class ServiceTimeMeter {
 
   void add_sample(Duration elapsed, double request_count);
   [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
+  [[nodiscard]] double get_rate_per_s() const {
+    return request_count_ / std::chrono::duration<double>(elapsed_).count();
+  }
   // Call it for every batch.
   void count_served(Duration elapsed, std::size_t request_count);
   // Returns the part of the capacity that the last seconds' requests have needed.

@@ -1,42 +1,41 @@
 #pragma once
 
-#include <algorithm>
-#include <cmath>
+#include <cstdint>
 
 #include "base/time.h"
 
 namespace sigedge::gateway {
 
-// Most of a call's work arrives seconds after its INVITE, so a worker whose queue has just emptied
-// must not admit every call (journal/1463-pacing-calls.md). After an overload, INVITEs fill a
-// virtual queue that drains a little faster than their recent rate. It reads no clock.
+// Most of a call's work arrives seconds after its INVITE, so a queue's delay alone would admit all
+// calls and none in turn (journal/1701-what-a-call-costs.md). From an overload on, new calls
+// therefore also fill a virtual queue, in which each takes the time of all its messages. It reads
+// no clock.
 class CallPacer {
  public:
-  // `request_time` is what the worker needs for a queued request.
-  void count_invite(Duration request_time) {
-    const auto interval = kRateTimeConstant / (kMaxRateFactor * ++recent_invite_count_);
-    backlog_ += std::min(std::chrono::round<Duration>(interval), kRequestsPerInvite * request_time);
-  }
+  enum class MessageType : std::uint8_t { kNewCall, kInCall, kOther };
+  struct Batch {
+    Duration elapsed{};         // Since the previous one.
+    Duration busy_time{};       // A lower bound of the part of that for which the worker worked.
+    double capacity_per_s = 0;  // The rate of messages that it served in its latest backlog.
+    bool is_overloaded = false;
+  };
 
-  // Returns the backlog beyond the permitted burst, which may be negative.
-  Duration update_delay(Duration elapsed, bool is_overloaded) {
-    recent_invite_count_ *= std::exp(-1.0 * elapsed / kRateTimeConstant);
-    time_left_ = is_overloaded ? kHoldTime : std::max(time_left_ - elapsed, 0us);
-    backlog_ = time_left_ == 0us ? 0us : std::max(backlog_ - elapsed, 0us);
-    return backlog_ - kMaxBurst;
-  }
+  // Call it for every admitted message.
+  void count_message(MessageType type);
+  // Returns the virtual queue's delay beyond the permitted burst, which may be negative.
+  Duration update_delay(const Batch& batch);
 
  private:
-  static constexpr Duration kRateTimeConstant = 5s;
-  static constexpr double kMaxRateFactor = 1.15;
-  // A rate that the worker could serve at this cost is never limited, whatever the recent one.
-  static constexpr int kRequestsPerInvite = 5;
-  static constexpr Duration kHoldTime = 3s;  // After the second for which an overload is held.
-  static constexpr Duration kMaxBurst = 500ms;
+  // These five decay exponentially, the first two slowly.
+  double call_count_ = 0;
+  double call_message_count_ = 0;
+  double recent_message_count_ = 0;
+  double recent_other_count_ = 0;
+  double recent_busy_time_s_ = 0;
 
-  double recent_invite_count_ = 0;  // It decays exponentially.
-  Duration backlog_{};
-  Duration time_left_{};
+  double target_utilization_ = 1;
+  double queued_call_count_ = 0;
+  Duration time_left_{};  // Until the pacing ends.
 };
 
 }  // namespace sigedge::gateway

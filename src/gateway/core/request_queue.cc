@@ -54,13 +54,30 @@ std::uint16_t compute_admission_hash(std::uint64_t key, const sip::Message& requ
                                     100);
 }
 
+// Most messages are served without a parse here, so only an INVITE gets one.
+CallPacer::MessageType classify_for_pacer(std::string_view text, auto get_priority) {
+  using Type = CallPacer::MessageType;
+  if (text.starts_with("INVITE ")) {
+    return get_priority(sip::parse_message(text)) == MessagePriority::kNewCall ? Type::kNewCall
+                                                                               : Type::kInCall;
+  }
+  std::string_view method = text.substr(0, text.find(' '));
+  if (method.starts_with("SIP/")) {
+    const std::string_view header = text.substr(0, text.find('\r', text.find("\nCSeq:")));
+    method = header.substr(header.rfind(' ') + 1);
+  }
+  constexpr std::array<std::string_view, 6> kCallMethods = {"INVITE", "ACK",   "BYE",
+                                                            "CANCEL", "PRACK", "UPDATE"};
+  return std::ranges::count(kCallMethods, method) != 0 ? Type::kInCall : Type::kOther;
+}
+
 }  // namespace
 
 void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& source,
                                        const sip::Frame& frame) {
   if (is_overload_ack(frame.text)) return;
   if (try_bypass_queue(now) || frame.type != sip::FrameType::kMessage) {
-    count_admitted_message(frame.text);
+    count_core_request(frame.text);
     return output_.route_core_frame(source, frame);
   }
 
@@ -73,7 +90,8 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
   // A refused probe would move this gateway's whole load to the others.
   if (priority == MessagePriority::kNormal || request.method == "OPTIONS") {
     if (has_original) forward_copies(*original->second);  // An INVITE precedes its CANCEL.
-    count_admitted_message(frame.text);
+    count_core_request(frame.text);
+    ++urgent_count_;
     return output_.route_core_frame(source, frame);
   }
   if (has_original) {
@@ -85,14 +103,15 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
     if (Entry* entry = try_push_entry({CoreRequest{source, std::string(frame.text), key}, recipient,
                                        frame.text.size(), now, work_class})) {
       core_requests_by_key_.emplace(key, &std::get<CoreRequest>(entry->request));
-      return count_admitted_message(frame.text);
+      return count_core_request(frame.text);
     }
   }
   refuse_core_request(source, request);
 }
 
 void RequestQueue::submit_phone_message(MonotonicTime now, const UplinkMessage& message) {
-  count_admitted_message(to_string_view(message.content));
+  calls_.count_message(
+      classify_for_pacer(to_string_view(message.content), sip::get_message_priority));
   if (try_bypass_queue(now)) return output_.route_phone_message(message);
   const MessagePriority priority =
       sip::get_message_priority(sip::parse_message(to_string_view(message.content)));
@@ -115,6 +134,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
   // gateway.
   if (elapsed > timing::kPauseThreshold) fenced_at_ = now;
 
+  const Duration busy_time = was_busy_ ? elapsed : submitted_count_ != 0 ? now - started_at_ : 0us;
   const std::size_t max_served_count =
       has_unread_input ? 1 + submitted_count_ / kSubmittedPerServed : batch_size_;
   // An admitted request must not starve. Its class is limited when it arrives.
@@ -129,6 +149,7 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
   if (was_busy_ && elapsed <= ServiceTimeMeter::kMaxBatchDuration) {
     meter_.add_sample(elapsed, static_cast<double>(served_count_) +
                                    kPushCost * static_cast<double>(pushed_count_));
+    throughput_meter_.add_sample(elapsed, static_cast<double>(served_count_ + urgent_count_));
   }
   if (was_busy_) {
     batch_size_ = elapsed < kBatchDuration
@@ -137,8 +158,10 @@ void RequestQueue::finish_batch(MonotonicTime now, bool has_unread_input) {
   }
   was_busy_ = !is_empty();
   if (!was_busy_) meter_.count_served(elapsed, served_count_);
-  submitted_count_ = pushed_count_ = served_count_ = 0;
-  update_controller(now, elapsed, has_unread_input);
+  submitted_count_ = pushed_count_ = served_count_ = urgent_count_ = 0;
+  update_controller(now, has_unread_input,
+                    calls_.update_delay({elapsed, busy_time, throughput_meter_.get_rate_per_s(),
+                                         controller_.is_overloaded()}));
 }
 
 bool RequestQueue::try_bypass_queue(MonotonicTime now) {
@@ -152,8 +175,8 @@ bool RequestQueue::try_bypass_queue(MonotonicTime now) {
   return true;
 }
 
-void RequestQueue::count_admitted_message(std::string_view text) {
-  if (text.starts_with("INVITE ")) calls_.count_invite(meter_.predict_delay(1));
+void RequestQueue::count_core_request(std::string_view text) {
+  calls_.count_message(classify_for_pacer(text, sip::get_downlink_priority));
 }
 
 void RequestQueue::refuse_core_request(const sip::Peer& source, const sip::Message& request) {
@@ -221,7 +244,8 @@ void RequestQueue::forward_copies(CoreRequest& request) {
   }
 }
 
-void RequestQueue::update_controller(MonotonicTime now, Duration elapsed, bool has_unread_input) {
+void RequestQueue::update_controller(MonotonicTime now, bool has_unread_input,
+                                     Duration paced_call_delay) {
   unread_since_ = has_unread_input ? std::min(unread_since_, now) : kNoDeadline;
   const double utilization = meter_.get_utilization();
   controller_.update_level(
@@ -232,7 +256,7 @@ void RequestQueue::update_controller(MonotonicTime now, Duration elapsed, bool h
        .new_calls = meter_.predict_delay(new_call_count_),
        .excess = meter_.predict_delay(established_.size() + ordinary_.size() + excess_.size()),
        .link = link_delay_,
-       .paced_calls = calls_.update_delay(elapsed, controller_.is_overloaded())},
+       .paced_calls = paced_call_delay},
       utilization < kIdleUtilization ? 0 : utilization);
 }
 

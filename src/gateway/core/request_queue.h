@@ -76,19 +76,20 @@ class RequestQueue {
 
   // Counts the message. Returns whether it needs no classification, because nothing waits.
   bool try_bypass_queue(MonotonicTime now);
-  void count_admitted_message(std::string_view text);
+  void count_core_request(std::string_view text);
   void refuse_core_request(const sip::Peer& source, const sip::Message& request);
   // Returns null if `entry` exceeds its identity's share of the memory.
   Entry* try_push_entry(Entry entry);
   void serve_entries(MonotonicTime now, Entries& entries, std::size_t max_served_count);
   void prefetch_entry(const Entry& entry) const;
   void forward_copies(CoreRequest& request);
-  void update_controller(MonotonicTime now, Duration elapsed, bool has_unread_input);
+  void update_controller(MonotonicTime now, bool has_unread_input, Duration paced_call_delay);
 
   RequestQueueOutput& output_;
   OverloadController controller_;
   WorkClassifier classifier_;
   ServiceTimeMeter meter_;
+  ServiceTimeMeter throughput_meter_;  // Of all messages, with the time of reading them.
   CallPacer calls_;
   // In the order of service.
   Entries established_;  // Only from phones. They cause the core's.
@@ -106,10 +107,11 @@ class RequestQueue {
   MonotonicTime fenced_at_;                   // Phones' earlier requests must not be delivered.
   std::size_t batch_size_ = kMinBatchSize;    // How many queued requests a batch serves.
   MonotonicTime started_at_;                  // Of the current batch.
-  // These three count the messages of the current batch.
+  // These four count the messages of the current batch.
   std::size_t submitted_count_ = 0;
   std::size_t pushed_count_ = 0;
   std::size_t served_count_ = 0;
+  std::size_t urgent_count_ = 0;  // Those of the core that have overtaken the queue.
 };
 
 }  // namespace sigedge::gateway

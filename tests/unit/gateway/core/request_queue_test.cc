@@ -303,6 +303,41 @@ TEST_P(RequestQueueCallTest, AdmitsCallsSteadilyAndRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(Loads, RequestQueueCallTest, testing::Values(1.2, 2, 3));
 
+// The messages of a call that rings for 1 to 3 s, is held, and ends after 7 s.
+class RequestQueueLongCallTest : public RequestQueueTest,
+                                 public testing::WithParamInterface<double> {
+ protected:
+  static constexpr double kCallCapacity = 1.0 / 13;
+
+  RequestQueueLongCallTest() {
+    call_requests_ = {{100ms, kBye},       {300ms, kPhoneBye},  {1500ms, kPhoneBye},
+                      {2s, kPhoneBye},     {2500ms, kBye},      {4s, kPhoneBye},
+                      {4200ms, kBye},      {4500ms, kPhoneBye}, {5s, kPhoneBye},
+                      {6500ms, kPhoneBye}, {6700ms, kBye},      {7s, kPhoneBye}};
+  }
+  Outcome offer_calls(double load, Duration duration) {
+    return offer_load({0, 0, load * kCallCapacity}, duration);
+  }
+};
+
+TEST_P(RequestQueueLongCallTest, AdmitsCallsInEverySecondAndRecovers) {
+  offer_calls(0.7, 20s);
+  offer_calls(GetParam(), 10s);
+  double total_goodput = 0;
+  for (int second = 0; second < 20; ++second) {
+    const Outcome outcome = offer_calls(GetParam(), 1s);
+    EXPECT_NEAR(outcome.goodputs[kCall] / kCallCapacity, 1, 0.4);
+    EXPECT_LT(outcome.max_delays[kPhoneBye], 500ms);
+    total_goodput += outcome.goodputs[kCall] / kCallCapacity;
+  }
+  EXPECT_GT(total_goodput / 20, 0.9);
+  service_time_ = kServiceTime / 10;
+  offer_calls(GetParam(), 4s);
+  EXPECT_THAT(offer_calls(GetParam(), 3s).refused_counts, kNoRefusals);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, RequestQueueLongCallTest, testing::Values(1.2, 2, 3));
+
 TEST_F(RequestQueueCallTest, CallsThatBeginAfterAnotherOverloadAreAdmitted) {
   offer_load({1, 1}, 8s);
   offer_load({}, 1s);
