@@ -34,6 +34,11 @@ Duration compute_timeout(const PeerRoutes& routes, int timeout_count, Duration a
                    timeout_count == 0 ? 0ms : kMinRepeatedTimeout});
 }
 
+// A phone's first retransmission takes the route that had no copy, whose proxy may have failed
+// unnoticed, or with the gateway of its zone. If the acknowledgement is overdue at this age, one
+// hedged copy through another route still arrives within 1 s (journal/1702-a-dead-third-route.md).
+constexpr Duration kHedgeAge = 900ms;
+
 // Returns the best of the first `route_count` routes that is not in `tried_proxies`.
 std::optional<ProxyId> find_untried_route(const PeerRoutes& routes, std::size_t route_count,
                                           const ProxyIdList& tried_proxies) {
@@ -288,6 +293,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
   if (message.repair_state == RepairState::kScheduled &&
       absl::c_linear_search(message.current_proxies, message.repair_proxy)) {
     message.repair_state = RepairState::kSent;
+    message.timeout_after_hedge = kNoDeadline;
     message.sampled_proxies.clear();
     message.last_sent_at = now;
     ++retransmission_count_;
@@ -305,6 +311,11 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     return send_missing_fragments(message, message.repair_proxy);
   }
 
+  if (const MonotonicTime timeout_at = std::exchange(message.timeout_after_hedge, kNoDeadline);
+      timeout_at != kNoDeadline && now < timeout_at) {
+    set_timer(message, timeout_at);
+    return send_hedged_copy(now, message);
+  }
   if (const MonotonicTime due_at = find_queued_timeout(now, message); due_at > now) {
     return set_timer(message, due_at);
   }
@@ -337,6 +348,17 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     message.may_reuse_routes = true;
   }
   transmit_message(now, message, routes);
+}
+
+void MessageSender::send_hedged_copy(MonotonicTime now, PendingMessage& message) {
+  const PeerRoutes routes = link_.get_routes(now, message.peer);
+  const std::optional<ProxyId> proxy_id =
+      find_untried_route(routes, routes.proxies.size(), message.current_proxies);
+  if (proxy_id && check_admission(now, message, *proxy_id, /*is_preferred=*/true) == 0s &&
+      admit_retransmission(now, message)) {
+    send_copy(message, *proxy_id, TransmissionKind::kRetransmission, std::nullopt);
+    message.tried_proxies.pop_back();  // The order of the later retransmissions is unchanged.
+  }
 }
 
 // A queue can grow after a transmission, and another copy would only lengthen another queue.
@@ -409,10 +431,14 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
   if (try_next_routes(now, message, routes)) return;
   link_.handle_routes_exhausted(now, message.peer);
   if (!message.tried_proxies.empty()) {
+    PeerRoutes reordered = routes;
+    if (routes.are_first_two_equal && routes.proxies[0] == message.tried_proxies.back()) {
+      std::swap(reordered.proxies[0], reordered.proxies[1]);
+    }
     message.tried_proxies.clear();
     message.has_exhausted_routes = true;
     message.may_reuse_routes = false;
-    if (try_next_routes(now, message, routes)) return;
+    if (try_next_routes(now, message, reordered)) return;
   }
   leave_window(message);
   set_timer(message, now + kPollInterval);
@@ -462,9 +488,15 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   }
   if (first_proxy) {
     message.repair_state = RepairState::kNone;
-    set_timer(message, now + queue_delay +
-                           compute_timeout(routes, message.timeout_count,
-                                           now - message.first_sent_at.value_or(now)));
+    const MonotonicTime timeout_at =
+        now + queue_delay +
+        compute_timeout(routes, message.timeout_count, now - *message.first_sent_at);
+    const MonotonicTime hedge_at = *message.first_sent_at + kHedgeAge;
+    const bool is_hedged = message.gateway_id && message.timeout_count == 1 &&
+                           tried_proxies.size() == kRouteCount && hedge_at < timeout_at &&
+                           now + queue_delay + routes.rtt.get_timeout(0) * 2 / 3 <= hedge_at;
+    message.timeout_after_hedge = is_hedged ? timeout_at : kNoDeadline;
+    set_timer(message, is_hedged ? hedge_at : timeout_at);
     send_copy(message, *first_proxy,
               is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission,
               second_proxy);

@@ -30,6 +30,7 @@ struct PeerRoutes {
   std::optional<ProxyId> last_resort;
   Duration min_timeout{};
   std::optional<GatewayId> gateway_id;  // That a phone's new message names.
+  bool are_first_two_equal = false;     // No evidence ranks them, so a message alternates.
 };
 
 enum class TransmissionKind : std::uint8_t {
@@ -184,6 +185,7 @@ class MessageSender {
     Bytes content;
     MonotonicTime expires_at;
     MonotonicTime timeout_at;
+    MonotonicTime timeout_after_hedge = kNoDeadline;  // Set while `timeout_at` is a hedged copy's.
     std::size_t timer_index = kNoTimerIndex;
     std::uint64_t missing_fragments = 0;
     std::optional<std::uint64_t> ordering_key;
@@ -239,6 +241,7 @@ class MessageSender {
   void record_round_trip(MonotonicTime now, const PendingMessage& message);
   static void add_retransmission_credit(PeerMessages& peer);
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
+  void send_hedged_copy(MonotonicTime now, PendingMessage& message);
   // Returns a time after `now` if every copy may still be in a proxy's queue.
   MonotonicTime find_queued_timeout(MonotonicTime now, const PendingMessage& message);
   bool admit_retransmission(MonotonicTime now, const PendingMessage& message);

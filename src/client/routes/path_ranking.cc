@@ -1,7 +1,7 @@
 #include "client/routes/path_ranking.h"
 
 #include <numeric>
-#include <tuple>
+#include <utility>
 
 namespace sigedge::client {
 namespace {
@@ -55,6 +55,10 @@ Succession make_succession(const RouteTable& routes, const Transmission& transmi
   return successor_id == GatewayId{} ? Succession{} : Succession::make(successor_id, other_epoch);
 }
 
+std::pair<Standing, int> get_rank(const Route& route) {
+  return {get_standing(route), route.path.timeout_count};
+}
+
 }  // namespace
 
 Standing get_standing(const Route& route) {
@@ -71,9 +75,8 @@ Standing get_standing(const Route& route) {
 RouteIndexes rank_routes(const RouteTable& routes) {
   RouteIndexes indexes(routes.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::sort(indexes, {}, [&](std::uint8_t index) {
-    return std::tuple(get_standing(routes[index]), routes[index].path.timeout_count, index);
-  });
+  std::ranges::sort(indexes, {},
+                    [&](std::uint8_t index) { return std::pair(get_rank(routes[index]), index); });
   return indexes;
 }
 
@@ -114,6 +117,8 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
                           (route.path.timeout_count == 0 && !route.path.is_unavailable);
     selected.silent_count = may_work ? 0 : selected.silent_count + 1;
   }
+  selected.are_first_two_equal =
+      selected.proxies.size() > 1 && get_rank(first) == get_rank(routes[ranked[1]]);
   return selected;
 }
 

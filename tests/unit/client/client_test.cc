@@ -101,6 +101,17 @@ TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
   EXPECT_LE(proxies[0].fragment_count + proxies[1].fragment_count, 3);
 }
 
+TEST_F(ClientTest, DeliversWithinOneSecondIfTheGatewayAndTheThirdRouteFail) {
+  connect_phone();
+  proxies[2].is_running = false;
+  is_gateway_acknowledging = false;
+  submit_message(Bytes(100));
+  run_for(750ms);
+  const int fragment_count = proxies[0].fragment_count + proxies[1].fragment_count;
+  run_for(250ms + kRtt / 2);
+  EXPECT_EQ(proxies[0].fragment_count + proxies[1].fragment_count, fragment_count + 1);
+}
+
 TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
   max_uplink_size = 1000;
   connect_phone();
