@@ -197,6 +197,16 @@ TEST_F(RegionsTest, CensusFollowsGuestAndCountsOnlyItsReturnAsMove) {
   EXPECT_EQ(record.bins[30].move_count, 1);
 }
 
+TEST_F(RegionsTest, PartnersFailureIsNoMoveOfGuestThatHasRoutesAtHome) {
+  add_cell_faults(0, {10s, 20s});
+  open_routes(0, 1);
+  advance_to(30s);
+  open_routes(0, 0);
+  add_cell_faults(1, {32s, 34s});
+  finish_run(40s);
+  EXPECT_EQ(record.bins[32].move_count, 0);
+}
+
 TEST_F(RegionsTest, EndOfPauseRestoresNoRouteOfGuest) {
   add_cell_faults(0, {10s, 20s}, FaultKind::kPause);
   open_routes(0, 1, 1);

@@ -384,8 +384,9 @@ void RouteLedger::update_serving_cell(std::uint32_t phone_index, RunTime now,
     return;
   phone.cells.serving = other;
   if (phone.route_count > 0) {
-    // A shard learns of a proxy's return late, and then of all the moves since.
-    if (cause != kProxyDrain) ++record_.get_nearest_bin(now).move_count;
+    // A shard learns of a proxy's return late, and then of all the moves since. A failure likewise
+    // reveals those of all phones that have kept their old routes for a few seconds.
+    if (cause != kProxyDrain && cause != kProxyFailure) ++record_.get_nearest_bin(now).move_count;
     return;
   }
   // The phone has given up the other cell's routes, so the end of a pause does not restore them.
