@@ -102,10 +102,20 @@ void add_seconds_option(CLI::App& command, const std::string& name, auto& target
       ->option_text("SECONDS");
 }
 
+// CLI11 would read "010" as 8.
+template <typename Integer>
+CLI::Validator make_decimal_range(Integer minimum, Integer maximum) {
+  const auto remove_leading_zeros = [](std::string& text) {
+    while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
+    return std::string();
+  };
+  return CLI::Validator(remove_leading_zeros, "") & CLI::Range(minimum, maximum);
+}
+
 void add_count_option(CLI::App& command, const std::string& name, std::size_t& target, int minimum,
                       int maximum, const std::string& description) {
   command.add_option(name, target, fmt::format("{} (default {})", description, target))
-      ->check(CLI::Range(minimum, maximum))
+      ->transform(make_decimal_range(minimum, maximum))
       ->option_text("COUNT");
 }
 
@@ -414,7 +424,7 @@ void CommandLine::add_cell_commands() {
     command
         ->add_option("--weight", cell_.weight,
                      "Its share of its region's phones (a new cell's is 100)")
-        ->check(CLI::Range(0, 10000))
+        ->transform(make_decimal_range(0, 10000))
         ->option_text("NUMBER");
     add_text_option(*command, "--partner", "NAME|none", cell_.partner_name,
                     "The cell that takes over its phones");
@@ -426,7 +436,7 @@ void CommandLine::add_cell_commands() {
     add.add_option_function<std::size_t>(
            name, [this, role = role](std::size_t count) { cell_.node_counts[role] = count; },
            "The default is that of the first plan")
-        ->check(CLI::Range(role == cluster::Role::kListener ? 0 : 1, kMaxNodeCount))
+        ->transform(make_decimal_range(role == cluster::Role::kListener ? 0 : 1, kMaxNodeCount))
         ->option_text("COUNT");
   }
   add_text_option(add, "--core", "HOST:PORT,...", plan_.core_address,
@@ -567,7 +577,7 @@ void CommandLine::add_certificate_commands() {
   node.add_option_function<int>(
           "--cell", [this](int id) { certificate_.cell_id = static_cast<CellId>(id); },
           "The ID of its cell, in a plan with cells")
-      ->check(CLI::Range(0, static_cast<int>(kMaxCellCount) - 1))
+      ->transform(make_decimal_range(0, static_cast<int>(kMaxCellCount) - 1))
       ->option_text("ID");
   node.add_option("--host", certificate_.hosts, "A DNS name or IP address; repeatable")
       ->allow_extra_args(false);
@@ -584,7 +594,8 @@ void CommandLine::add_certificate_commands() {
             [this](std::int64_t seconds) { certificate_.lifetime = std::chrono::seconds(seconds); },
             "Such as 90d, 12h, 30m or 5s (default 365d; 3650d for an authority)")
         ->transform(CLI::AsNumberWithUnit(seconds_by_unit, CLI::AsNumberWithUnit::UNIT_REQUIRED))
-        ->check(CLI::Range(std::int64_t{1}, std::chrono::seconds(std::chrono::years(100)).count()))
+        ->transform(make_decimal_range(std::int64_t{1},
+                                       std::chrono::seconds(std::chrono::years(100)).count()))
         ->option_text("DURATION");
   }
   for (CLI::App* command : {&node, &phone}) {

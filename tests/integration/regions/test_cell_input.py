@@ -56,6 +56,11 @@ def test_invalid_command_names_the_cause_and_changes_nothing(plan, message, argu
     assert_refused(plan, message, *arguments)
 
 
+def test_weight_with_a_leading_zero_is_decimal(plan):
+    run_sigedge("cell", "set", "cell-0", "--weight", "010", "--dir", plan)
+    assert "weight = 10\n" in (plan / "cells.toml").read_text()
+
+
 def test_repeated_add_refuses_other_settings(plan):
     command = ["add", "south-a", "--region=south", "--partner=cell-0", "--weight=5", *NEW_HOST]
     for _ in range(2):
