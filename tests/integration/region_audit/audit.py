@@ -95,7 +95,8 @@ def _mutate_flows(record: RegionRecord) -> Mutations:
     yield cell_checks.check_replacements, add_entries(young_flow, outages=late_outage)
     register = record.end_time, REMOTE_URI
     yield cell_checks.check_registrations, add_entries(record, register_arrivals=register)
-    yield cell_checks.check_nonces, add_entries(record, nonces=(*record.nonces[0][:2], "another"))
+    first_nonce = add_entries(record, nonces=("header", True, "tag"))
+    yield cell_checks.check_nonces, add_entries(first_nonce, nonces=("header", True, "another"))
     for ports in ({record.allowed_crossing_ports[0]: True}, {2379: False}):
         yield cell_checks.check_crossings, dataclasses.replace(record, crossing_ports=ports)
     yield cell_checks.check_coverage, dataclasses.replace(record, max_relay_lag_s=1)

@@ -69,10 +69,8 @@ class CallIndex:
             return None
         age_s = start_time - outage.start_time
         for phone in (self._record.phones[uri] for uri in parties):
-            return_time = min(
-                (time for time in phone.registration_times if time > outage.start_time),
-                default=math.inf,
-            )
+            times = [time for time in phone.registration_times if time > outage.start_time]
+            return_time = min([outage.end_time + RECONNECTION_S, *times])
             if not phone.has_flow and start_time < return_time:
                 return Exemption.NO_LISTENER
             is_stale = outage.condition == Condition.NO_PHONES and call.start_time < return_time

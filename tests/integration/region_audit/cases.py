@@ -92,6 +92,26 @@ def fail_nodes(operator: Operator) -> None:
     wait_for_return(operator)
 
 
+def lose_role(role: str, condition: Condition, operator: Operator) -> None:
+    """The rest of the region keeps running."""
+    names = [node.name for node in operator.deployment.list_nodes(0, role)] or [f"{role}:0"]
+    with operator.record_outage(0, condition), operator.injector.kill_nodes(names):
+        time.sleep(OUTAGE_S)
+    wait_for_return(operator)
+
+
+def lose_partner_first(operator: Operator) -> None:
+    """The flows that are created while the partner is down must reach it afterwards."""
+    with operator.kill_region(1):
+        operator.start_phones("young")
+        time.sleep(15)
+    wait_for_return(operator)
+    operator.sample_lag(0)
+    with kill_region(operator):
+        time.sleep(15)
+    wait_for_return(operator)
+
+
 def rotate_keys(operator: Operator) -> None:
     """One rotation precedes the outage. The second renews the guests' flows in the partner."""
     deployment = operator.deployment
@@ -142,8 +162,13 @@ CASES = {
     "both-serve": RegionCase(partial(lose_region, split_flows), clock_offsets_s={1: 3}),
     "home-ahead": RegionCase(partial(lose_region, split_flows), clock_offsets_s={0: 90}),
     "partner-ahead": RegionCase(partial(lose_region, pause_region), clock_offsets_s={1: 90}),
+    "tcp": RegionCase(partial(lose_region, cut_region), blocks_udp=True),
     "default-interval": RegionCase(partial(lose_region, kill_region, outage_s=60), 30),
     "nodes": RegionCase(fail_nodes),
+    "proxies": RegionCase(partial(lose_role, "proxy", Condition.NO_PHONES)),
+    "gateways": RegionCase(partial(lose_role, "gateway", Condition.LOST)),
+    "core": RegionCase(partial(lose_role, "core", Condition.LOST)),
+    "partner-first": RegionCase(lose_partner_first),
     "keys": RegionCase(rotate_keys),
     "drain": RegionCase(drain_region),
     "young-flows": RegionCase(lose_young_flows),

@@ -184,7 +184,7 @@ def check_coverage(record: RegionRecord) -> Iterator[str]:
         ("promised transactions", len(transactions), 1000),
         ("promised transactions in an outage", during_count, 200),
         ("acknowledgements", len(record.acknowledged_ids), 300),
-        ("datagrams", len(record.nonces), 10_000),
+        ("datagrams", sum(len(link.packets) for link in record.links.values()), 10_000),
         ("ports between regions", len(record.crossing_ports), len(record.allowed_crossing_ports)),
     ):
         if count < min_count:

@@ -55,6 +55,7 @@ class RegionCase:
     # The return of a region's phones takes 16 intervals.
     keepalive_interval_s: float = 3
     clock_offsets_s: dict[int, int] = field(default_factory=dict)  # By region.
+    blocks_udp: bool = False
 
 
 def record_case(case: RegionCase, directory: Path) -> RegionRecord:
@@ -105,6 +106,7 @@ async def _record_events(
             carrier_core = deployment.cores[OPERATOR_REGION].address
             start_tasks([traffic.run_carrier(CARRIER_ADDRESS, lambda: carrier_core)])
             start_tasks(_capture_arrivals(deployment, region, record) for region in REGIONS)
+            access.set_filter(blocks_udp=case.blocks_udp)
             await _connect_phones(groups, start_phones)
 
             # A phone that loses both of its home's SYNs takes another region, as the manual says.

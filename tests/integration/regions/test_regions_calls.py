@@ -208,7 +208,7 @@ def test_listeners_client_is_reached_from_another_region(network, start_phone):
 
 @contextlib.contextmanager
 def reconnect_in_a_call(network, caller, user, closes_connection):
-    """Yield the client on cell 2's listener, and a call that it has answered on cell 1's."""
+    """Yield its connections to the listeners of cells 1 and 2, and its answer on the first."""
     cluster = network.cluster
     context = make_tls_context(cluster, cluster.issue_phone_credential(f"sip:{user}@sigedge.test"))
     with ListenerClient(context, user) as old_client, ListenerClient(context, user) as client:
@@ -222,7 +222,7 @@ def reconnect_in_a_call(network, caller, user, closes_connection):
         if closes_connection:
             old_client.close()
         client.connect(*cluster.get_cell_nodes(2, "listener")).register_contact()
-        yield client, answer
+        yield old_client, client, answer
 
 
 def answer_request(client, sender, request):
@@ -242,15 +242,17 @@ def answer_request(client, sender, request):
 def test_listeners_client_keeps_its_call_in_another_cell(network, start_phone, closes_connection):
     caller = start_phone(region=0)
     user = f"desk-{closes_connection}"
-    with reconnect_in_a_call(network, caller, user, closes_connection) as (client, answer):
+    with reconnect_in_a_call(network, caller, user, closes_connection) as (_, client, answer):
         answer_request(client, caller, caller.send_in_dialog("BYE", answer))
 
 
 def test_new_request_avoids_a_connection_that_the_client_has_replaced(network, start_phone):
     caller = start_phone(region=0)
-    with reconnect_in_a_call(network, caller, "mobile", closes_connection=False) as (client, _):
-        for _ in range(8):  # Each gateway worker gets some.
+    with reconnect_in_a_call(network, caller, "mobile", False) as (old_client, client, _):
+        for _ in range(20):  # Each gateway worker gets some.
             answer_request(client, caller, caller.send_request("MESSAGE", client.uri))
+        with pytest.raises(TimeoutError):
+            old_client.receive_message(timeout_s=0.2)
 
 
 def test_pushed_app_in_another_region_rings_when_it_wakes(network, start_phone):
