@@ -22,3 +22,10 @@ def build_fault_prefix(fault_directory: Path) -> list[str]:
     """Return a command prefix with which files in `fault_directory` act as io_faults.c lists."""
     definition = f'-DFAULT_DIRECTORY="{fault_directory}"'
     return _build_command_prefix(Path(__file__).parent / "io_faults.c", fault_directory, definition)
+
+
+def build_sync_prefix(output_directory: Path) -> list[str]:
+    """Return a command prefix with which sync_sizes.c writes `output_directory`/synced."""
+    definition = f'-DOUTPUT_PATH="{output_directory}/synced"'
+    source_path = Path(__file__).parent / "sync_sizes.c"
+    return _build_command_prefix(source_path, output_directory, definition)
