@@ -23,7 +23,7 @@ from promise_audit.network_faults import FAULT_DURATION_S, RunFault
 from promise_audit.network_mutations import generate_network_mutations
 from promise_audit.network_phones import AUDIT_ID_PATTERN, ClientKind, NetworkPhone
 from promise_audit.network_record import NetworkRecord
-from promise_audit.record import TIMESTAMP_ERROR_S
+from promise_audit.record import KEEPALIVE_INTERVAL_S, TIMESTAMP_ERROR_S
 
 BUSY_PHONE_COUNT = 24
 IDLE_PHONE_COUNT = 24
@@ -94,6 +94,8 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
                 await asyncio.gather(*(phone.can_send.wait() for phone in phones))
                 await traffic.register_phones()
 
+            if case.blocks_udp:  # A phone that starts on TCP gets its third route a round later.
+                await asyncio.sleep(KEEPALIVE_INTERVAL_S)
             fault_time = time.monotonic() + WARM_UP_S
             if case.has_radio_gaps:
                 network.schedule_gaps(time.monotonic(), fault_time + FAULT_DURATION_S + WARM_UP_S)
