@@ -19,8 +19,8 @@ from wire_client import datagram
 from wire_client.frames import FrameType
 
 REPLAY_INTERVAL_S = 0.01
-ACK_SIZES = (80, 84)  # Without and with a client epoch.
-MAX_KEEPALIVE_SIZE = 160
+ACK_SIZES = (80, 84)  # Without and with a client epoch. Some keepalives have these too.
+MAX_KEEPALIVE_SIZE = 200
 MAX_REPLY_SIZE = 400
 ECHO_SIZE = 8
 # After the prefix, the version and the owner's digest.
@@ -46,6 +46,7 @@ class KeepaliveReplayer:
         self._record = record
         self._proxy_addresses = proxy_addresses
         self._uplink: list[CapturedDatagram] = []
+        self._replayable: list[CapturedDatagram] = []
         self._downlink: list[CapturedDatagram] = []
         self._secrets: dict[bytes, bytes] = {}
         self._keys: dict[tuple[bytes, bytes, bytes], tuple[AESGCM, int]] = {}
@@ -55,8 +56,10 @@ class KeepaliveReplayer:
         if captured.source in self._proxy_addresses:
             if size <= MAX_REPLY_SIZE:
                 self._downlink.append(captured)
-        elif size <= MAX_KEEPALIVE_SIZE and size not in ACK_SIZES:
+        elif size <= MAX_KEEPALIVE_SIZE:
             self._uplink.append(captured)
+            if size not in ACK_SIZES:
+                self._replayable.append(captured)
 
     async def send_replays(self) -> None:
         generator = random.Random(7)
@@ -64,8 +67,8 @@ class KeepaliveReplayer:
             replay_socket.bind((INJECTION_HOST, 0))
             while True:
                 await asyncio.sleep(REPLAY_INTERVAL_S)
-                if self._uplink:
-                    captured = self._uplink[choose_recent_index(len(self._uplink), generator)]
+                if count := len(self._replayable):
+                    captured = self._replayable[choose_recent_index(count, generator)]
                     replay_socket.sendto(captured.payload, captured.destination)
                     self._record.replay_count += 1
 
