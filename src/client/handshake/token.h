@@ -19,7 +19,7 @@ inline Result<std::string> parse_token(std::string_view text) {
     return make_error("the token has {} bytes, expected 1 to {}", text.size(), kMaxTokenSize);
   }
   if (std::ranges::count(text, '.') != 2 ||
-      text.find_first_of(" \t\r\n\"'") != std::string_view::npos) {
+      text.find_first_of(std::string_view(" \t\r\n\"'\0", 7)) != std::string_view::npos) {
     return Error{
         "the token is no signed JWT, expected HEADER.PAYLOAD.SIGNATURE without a prefix, quotes or "
         "line breaks"};

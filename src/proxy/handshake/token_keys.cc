@@ -35,12 +35,14 @@ std::string get_text_member(const Json& object, const char* name) {
 bool is_signature_key(const Json& jwk) {
   const std::string type = get_text_member(jwk, "kty");
   const std::string curve = get_text_member(jwk, "crv");
-  const Json operations = jwk.is_object() ? jwk.value("key_ops", Json::array({"verify"})) : Json();
+  // A copy of a value would recurse as deeply as the file nests it.
+  const auto operations = jwk.find("key_ops");
   return (type == "RSA" || (type == "EC" && curve.starts_with("P-"))) &&
          (!jwk.contains("use") || jwk["use"] == "sig") &&
          (!jwk.contains("alg") ||
           std::ranges::count(kTokenAlgorithms, get_text_member(jwk, "alg")) != 0) &&
-         std::count(operations.begin(), operations.end(), "verify") != 0;
+         (operations == jwk.end() ||
+          std::count(operations->begin(), operations->end(), "verify") != 0);
 }
 
 // cjose asserts on some other texts, so it must get none (journal/1300-token-login.md).

@@ -292,12 +292,15 @@ def test_check_names_the_fault_of_a_configuration(cluster, issuer, tmp_path):
     ]:
         jwks_path.write_text(json.dumps(jwks))
         assert expected_error in check_config("proxy", text)
+    jwks_path.write_text('{"keys": [{"kty": "RSA", "key_ops": %s}]}' % ("[" * 10**6 + "]" * 10**6))
+    assert "no usable key" in check_config("proxy", text)
     assert "token.audience" in check_config("proxy", text.replace(f'audience = "{AUDIENCE}"', ""))
 
     token_path = tmp_path / "checked.jwt"
     source_path = cluster.write_token_agent_config(token_path)
     assert str(token_path) in check_config("agent", source_path.read_text())
-    token_path.write_text('{"access_token": "a.b.c"}')
-    assert "no signed JWT" in check_config("agent", source_path.read_text())
+    for content in (b'{"access_token": "a.b.c"}', "a.b.c".encode("utf-16-le")):
+        token_path.write_bytes(content)
+        assert "no signed JWT" in check_config("agent", source_path.read_text())
     text = f'token_file = "{token_path}"\n{cluster.agent_config_path.read_text()}'
     assert "beside token_file" in check_config("agent", text)
