@@ -30,6 +30,20 @@ constexpr int kMaxControlBufferSize = 4 << 20;
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
 
+Result<net::UdpSocket> bind_phone_socket(const SocketAddress& address,
+                                         const net::SocketOptions& options) {
+  Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
+  if (!socket) return socket.error();
+  // The kernel ignores reports of a smaller path MTU, which can be forged, but routers may
+  // fragment for a phone whose path needs it.
+  const int mtu_mode = IP_PMTUDISC_OMIT;
+  setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode, sizeof(mtu_mode));
+  // The programs would steer merged datagrams by the header of the first, and count them as one.
+  const int merges_datagrams = 0;
+  setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
+  return socket;
+}
+
 }  // namespace
 
 Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& address,
@@ -39,21 +53,13 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
   std::vector<WorkerSockets> workers(worker_count);
   for (std::size_t queue_index = 0; queue_index < kTrafficClassCount; ++queue_index) {
     for (WorkerSockets& sockets : workers) {
-      Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
+      Result<net::UdpSocket> socket = bind_phone_socket(address, options);
       if (!socket) return socket.error();
-      // The kernel ignores reports of a smaller path MTU, which can be forged, but routers may
-      // fragment for a phone whose path needs it.
-      const int mtu_mode = IP_PMTUDISC_OMIT;
-      setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode,
-                 sizeof(mtu_mode));
-      // The program would steer merged datagrams by the header of the first.
-      const int merges_datagrams = 0;
-      setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
       sockets.push_back(*std::move(socket));
     }
     options.receive_buffer_size = std::min(options.receive_buffer_size, kMaxControlBufferSize);
   }
-  Result<net::UdpSocket> malformed_socket = net::UdpSocket::bind(address, options);
+  Result<net::UdpSocket> malformed_socket = bind_phone_socket(address, options);
   if (!malformed_socket) return malformed_socket.error();
   Result<> attached = attach_drop_program(*malformed_socket);
   if (attached) attached = attach_steering_program(workers.front().front(), worker_count);
