@@ -48,16 +48,18 @@ def test_older_client_gets_no_request_while_the_newer_runs(start_cluster):
 
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, reason="a proxy without the newer flow serves the older one")
-def test_older_client_gets_no_request_after_it_alone_has_replaced_a_route(start_cluster):
+def test_older_client_gets_no_request_after_it_alone_has_reopened_a_route(start_cluster):
     cluster = start_cluster(core_transport="tcp")
     with open_tcp_core(cluster) as core, RecordingPhone(cluster, instance="shared") as older:
-        older.find_serving_proxy()
+        proxy = older.find_serving_proxy(min_route_count=3)
         binding = register_phone(older, core)
+        proxy.kill()
         with RecordingPhone(cluster, instance="shared") as newer:
-            proxy = newer.find_serving_proxy()
+            newer.find_serving_proxy()
             with newer.suspend_processing():
-                proxy.kill()
-                time.sleep(8)
-                core.send_message(binding.make_request(core))
-                time.sleep(2)
+                proxy.restart()
+                for _ in range(10):
+                    older.call_function("notify_network_change")  # It contacts all its routes.
+                    time.sleep(1)
+                    core.send_message(binding.make_request(core))
             assert older.request_count == 0

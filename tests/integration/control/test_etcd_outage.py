@@ -12,7 +12,6 @@ from harness.etcd import run_etcdctl
 from harness.node import restart_together
 from harness.processes import run_sigedge
 from harness.waiting import wait_until
-from revocation.test_revocation_merging import revoke_without_etcd_and_a_zone
 
 
 def test_drain_succeeds_only_once_an_unregistered_proxy_has_stopped(start_cluster, ports):
@@ -151,7 +150,10 @@ def test_revocation_needs_no_store_that_is_up_to_date(start_cluster):
     problem = "the exclusion of proxy:1 is unfinished; repeat `sigedge exclude proxy:1`"
     problems = cluster.list_problems()
     restart_together(cluster.stores[1:])
-    revoke_without_etcd_and_a_zone(cluster)
+    result = cluster.run_admin_command("flow", "revoke", "alice", expected_status=1)
+    # The other nodes still know proxy:1, which the plan no longer has.
+    assert "the change is stored" in result.stderr
+    assert "not confirmed by the proxies outside the plan" in result.stderr
     probe = ("probe", "--config", config_path)
     cluster.run_admin_command("exclude", "proxy:1")
     # A proxy gives only retry hints until the stores are writable.

@@ -4,6 +4,7 @@ import pytest
 
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
 from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.processes import SIGEDGE
 from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.takeover import find_serving_proxy
 from harness.waiting import wait_until
@@ -119,6 +120,7 @@ def test_released_phone_renews_in_its_own_cell_until_that_drains(start_cluster):
     )
     cells.executable = RELEASED_SIGEDGE
     agent = cells.start_agent()
+    cells.executable = SIGEDGE
     home = find_serving_proxy(cells, agent).cell_id
     wait_until(lambda: count_flows(cells, home) >= 6, "five renewals", timeout_s=60)
     assert count_flows(cells, 1 - home) == 0
