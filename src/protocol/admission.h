@@ -51,7 +51,7 @@ class ReceivedAdmission {
  public:
   void set_level(MonotonicTime now, const AdmissionLevel& level) {
     level_ = level;
-    expires_at_ = now + timing::kAdmissionLifetime;
+    expires_at_ = now + timing::kAdmissionLifetime + level.queue_delay;
   }
   [[nodiscard]] AdmissionLevel get_level(MonotonicTime now) const {
     return now < expires_at_ ? level_ : AdmissionLevel{};

@@ -21,11 +21,6 @@ constexpr double kMaxFractionFactor = 1.3;
 constexpr double kMaxFractionOffset = 0.01;
 constexpr std::chrono::duration<double> kMeanTimeConstant = 50ms;
 
-// A new level passes the link's queue itself, so that loop is slower. Below the target, trunks
-// shed their second copies.
-constexpr int kLinkDelayDivisor = 6;
-constexpr Duration kLinkTarget = timing::kMaxTrunkDelay;
-
 // An allowance falls by 1 s per second at this delay or more, and proportionally below it. Its slow
 // part falls more slowly than a backlog does at 85% of the capacity.
 constexpr double kSlowDepletionRate = 0.125;
@@ -75,7 +70,8 @@ Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now,
                                                               Duration max_allowance) {
   const bool is_exceeded = now < refill_at_;
   const double pressure = std::min(1.0 * delay / kFullDepletionDelay, 1.0);
-  const double depletion_rate = is_exceeded || allowance_ > slow_part_ ? 1 : kSlowDepletionRate;
+  const double depletion_rate =
+      is_exceeded || allowance_ > kStallAllowance ? 1 : kSlowDepletionRate;
   const double rate = (is_exceeded ? 0 : kRefillRate * (1 - pressure)) - depletion_rate * pressure;
   allowance_ = std::clamp<Duration>(allowance_ + std::chrono::round<Duration>(elapsed * rate), 0s,
                                     max_allowance);
@@ -93,20 +89,20 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
       ordinary_allowance_.update_allowance(now, elapsed, delay, max_allowance);
   const Duration standing_excess_delay =
       excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess, max_allowance);
-  const Duration link_delay = std::max(delays.link - kLinkTarget, 0us);
-  const Duration standing_link_delay =
-      link_allowance_.update_allowance(now, elapsed, link_delay, kMaxBurstAllowance) /
-      kLinkDelayDivisor;
+  link_.update_fraction(elapsed, delays.link);
+  const double link_fraction = link_.get_fraction();
   // No class is refused for the delay that a later one causes.
   const std::array fractions = {
       compute_fraction(delays.established, kEstablishedTarget),
       std::min(compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
-               compute_fraction(standing_link_delay, kNewCallTarget)),
-      compute_fraction(
-          std::max({delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
-                    standing_link_delay, delays.paced_calls}),
-          kNewCallTarget),
-      compute_fraction(std::max(standing_excess_delay, standing_link_delay), kExcessTarget)};
+               link_fraction),
+      std::min(compute_fraction(
+                   std::max(delay - ordinary_allowance_.get_allowance() / kCallAllowanceDivisor,
+                            delays.paced_calls),
+                   kNewCallTarget),
+               link_fraction),
+      std::min(compute_fraction(standing_excess_delay, kExcessTarget),
+               link_fraction * link_fraction)};
   const double weight = elapsed / (elapsed + kMeanTimeConstant);
   for (std::size_t index = 0; index < fractions.size(); ++index) {
     double& mean = mean_fractions_[index];
@@ -116,10 +112,10 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
         std::min(fractions[index], get_max_fraction(static_cast<WorkClass>(index)));
     level_.fractions[index] = static_cast<std::uint16_t>(fraction * AdmissionLevel::kAll);
   }
-  const Duration total_delay = delay + link_delay;
+  const Duration total_delay = delay + std::max(delays.link - timing::kMaxTrunkDelay, 0us);
   level_.queue_delay =
       total_delay < kMinReportedDelay ? 0s : std::min(total_delay, 2 * kMaxBurstAllowance);
-  if (total_delay >= kMinOverloadDelay || standing_delay > kNewCallTarget) {
+  if (total_delay >= kMinOverloadDelay || standing_delay > kNewCallTarget || link_fraction < 1) {
     overloaded_until_ = now + kOverloadHoldTime;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/admission.h"
+#include "protocol/link_controller.h"
 
 namespace sigedge {
 
@@ -66,18 +67,15 @@ class OverloadController {
   [[nodiscard]] bool is_overloaded() const { return updated_at_ < overloaded_until_; }
 
  private:
+  // Its last kStallAllowance is used up slowly, until it is exceeded.
   class BurstAllowance {
    public:
-    // The last `slow_part` of it is used up slowly, until it is exceeded.
-    explicit BurstAllowance(Duration slow_part) : slow_part_(slow_part) {}
-
     // Returns the part of `delay` that exceeds the allowance. It may be negative.
     Duration update_allowance(MonotonicTime now, Duration elapsed, Duration delay,
                               Duration max_allowance);
     [[nodiscard]] Duration get_allowance() const { return allowance_; }
 
    private:
-    Duration slow_part_;
     Duration allowance_ = kMaxBurstAllowance;
     MonotonicTime refill_at_;
   };
@@ -88,10 +86,9 @@ class OverloadController {
   // A worker at 85% of its capacity can stall for 1 s, and serve that backlog without a refusal.
   static constexpr Duration kStallAllowance = 1200ms;
 
-  BurstAllowance ordinary_allowance_{kStallAllowance};
-  BurstAllowance excess_allowance_{kStallAllowance};  // A heavy user cannot use up the other one.
-  // Trunks make larger segments behind a queue, which often drains it within seconds.
-  BurstAllowance link_allowance_{kMaxBurstAllowance};
+  BurstAllowance ordinary_allowance_;
+  BurstAllowance excess_allowance_;  // A heavy user cannot use up the other one.
+  LinkController link_;
   AdmissionLevel level_;
   std::array<double, 4> mean_fractions_{1, 1, 1, 1};
   MonotonicTime updated_at_;

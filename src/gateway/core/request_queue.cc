@@ -45,7 +45,11 @@ std::uint64_t hash_transaction(IdentityHash recipient, const sip::Message& reque
 }
 
 // A core that has already refused a part of its requests sends the ones with the lowest hashes.
-std::uint16_t compute_admission_hash(std::uint64_t key, const sip::Message& request) {
+// The hash has no seed, so that a simulation is repeatable.
+std::uint16_t compute_admission_hash(const sip::Message& request) {
+  const std::hash<std::string_view> hash;
+  const std::uint64_t key =
+      hash(request.top_via.branch) + hash(request.get_value(sip::HeaderType::kCallId));
   const std::uint32_t percent =
       sip::parse_decimal(
           sip::get_parameter_value(request.top_via.parameters, sip::kAdmittedParameterName))
@@ -99,7 +103,7 @@ void RequestQueue::submit_core_request(MonotonicTime now, const sip::Peer& sourc
     return;
   }
   const WorkClass work_class = classifier_.classify_message(now, recipient, priority);
-  if (controller_.get_level().admits(work_class, compute_admission_hash(key, request))) {
+  if (controller_.get_level().admits(work_class, compute_admission_hash(request))) {
     if (Entry* entry = try_push_entry({CoreRequest{source, std::string(frame.text), key}, recipient,
                                        frame.text.size(), now, work_class})) {
       core_requests_by_key_.emplace(key, &std::get<CoreRequest>(entry->request));

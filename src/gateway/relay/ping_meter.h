@@ -25,6 +25,11 @@ class PingMeter {
   [[nodiscard]] Duration get_transit_delay(MonotonicTime now, MonotonicTime sent_at) const {
     return clock_offset_ ? now - sent_at - *clock_offset_ : 0s;
   }
+  // Returns the transit delay of the latest ping. A clock that stood still also delays the
+  // timestamps, but not the round trips.
+  [[nodiscard]] Duration get_ping_delay() const {
+    return std::min(get_transit_delay(received_at_, ping_.sent_at), 2 * ping_.delay);
+  }
   // Returns for how long the next ping has been overdue.
   [[nodiscard]] Duration get_lateness(MonotonicTime now) const {
     return clock_offset_ ? std::max(now - received_at_ - ping_.interval, 0us) : 0s;
@@ -35,10 +40,7 @@ class PingMeter {
   // Returns how old the proxy's news are when they arrive. A silence counts only from the time at
   // which a trunk without a queue would almost have timed out.
   [[nodiscard]] Duration get_staleness(MonotonicTime now) const {
-    // A clock that stood still also delays the timestamps, but not the round trips.
-    const Duration transit_delay =
-        std::min(get_transit_delay(received_at_, ping_.sent_at), 2 * ping_.delay);
-    return std::max<Duration>(transit_delay, get_lateness(now) - 1500ms);
+    return std::max<Duration>(get_ping_delay(), get_lateness(now) - 1500ms);
   }
 
  private:

@@ -124,7 +124,8 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
     trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap;
     if (trunk.is_identified && !trunk.is_unresponsive) {
       link_delay =
-          std::min(link_delay.value_or(Duration::max()), trunk.writer.get_load().get_delay());
+          std::min(link_delay.value_or(Duration::max()),
+                   std::max(trunk.writer.get_load().get_delay(), trunk.pings.get_ping_delay()));
     }
     if (trunk.writer.has_timed_out(silence)) {
       close_trunk(now, trunk_id);
@@ -189,7 +190,12 @@ std::optional<AdmissionLevel> ProxyTrunks::get_admission_level(MonotonicTime now
                                                                const EndpointId& endpoint) {
   const Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return std::nullopt;
-  const AdmissionLevel level = trunk->admission.get_level(now);
+  AdmissionLevel level = trunk->admission.get_level(now);
+  // A message and its acknowledgement both pass the queue of this gateway's link.
+  if (link_delay_ > timing::kPingInterval) {
+    level.queue_delay += 2 * link_delay_;
+    return level;
+  }
   if (level.admits_all() && get_health(now, proxy_id, endpoint) >= TrunkHealth::kUnresponsive) {
     return std::nullopt;
   }

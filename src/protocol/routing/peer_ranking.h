@@ -25,9 +25,10 @@ struct PeerMeasurement {
 };
 
 // Ranks interchangeable peers by their delay relative to the median, so that a cause that affects
-// most of them demotes none. At most half of the peers are demoted. If the others then become slow,
-// the demotion is undone, and for as long as that overload lasts only silent peers are demoted
-// (journal/1020-one-ranking-of-peers.md). It performs no I/O and reads no clock.
+// most of them demotes none. At most half of the peers are demoted. While most have recently been
+// delayed, moving load would only move the delay, so only a peer that is silent or has been far
+// slower for seconds is demoted (journal/1020-one-ranking-of-peers.md). It performs no I/O and
+// reads no clock.
 class PeerRanking {
  public:
   static constexpr Duration kDefaultMargin = 40ms;
@@ -49,6 +50,8 @@ class PeerRanking {
  private:
   struct Peer {
     Duration smoothed_delay{};
+    Duration mean_delay{};                            // Over seconds.
+    MonotonicTime delayed_at = MonotonicTime::min();  // When it last had more than a brief delay.
     bool is_silent = false;
     PeerRank rank = PeerRank::kPreferred;
     Duration hold_time{};  // Of the latest demotion.
@@ -59,13 +62,13 @@ class PeerRanking {
   [[nodiscard]] bool is_slower(Duration delay, Duration reference_delay) const {
     return delay > 2 * reference_delay + margin_;
   }
-  // `peers` is in ascending order of smoothed delay, in both.
+  // `peers` is in ascending order of smoothed delay, in all three.
+  bool detect_general_overload(MonotonicTime now, std::span<Peer* const> peers);
   void demote_slow_peers(MonotonicTime now, std::span<Peer* const> peers);
-  void restore_needed_peers(MonotonicTime now, std::span<Peer* const> peers);
+  void demote_outliers(MonotonicTime now, std::span<Peer* const> peers) const;
 
   Duration margin_;
   std::map<std::uint64_t, Peer> peers_;
-  MonotonicTime overloaded_until_ = MonotonicTime::min();
 };
 
 }  // namespace sigedge

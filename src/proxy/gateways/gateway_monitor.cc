@@ -104,8 +104,10 @@ PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
   }
   const Duration queue_delay =
       std::ranges::max(gateway.trunks, {}, &Trunk::queue_delay).queue_delay;
-  return {to_peer_id(id), delay + queue_delay,
-          get_state(id).silent_since < now - timing::kPingInterval};
+  // Behind a queue, each worker's answers keep their interval, plus the growth of that queue.
+  const Duration max_gap =
+      (std::ssize(gateway.trunks) + 2) * timing::kPingInterval + 2 * gateway.round_trip_time;
+  return {to_peer_id(id), delay + queue_delay, get_state(id).silent_since < now - max_gap};
 }
 
 void GatewayMonitor::send_ping(MonotonicTime now, Gateway& gateway,

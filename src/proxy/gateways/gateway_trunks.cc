@@ -194,6 +194,7 @@ void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id, Relaye
   const FrameList frames = read_frames(reader);
   const auto* fragment = find_frame<FragmentFrame>(frames);
   if (!reader.is_valid() || fragment == nullptr) return;
+  if (fragment->deadline < own_status_.cluster_time) return;  // No gateway would deliver it.
   ReturnRequest& request = *relayed.return_request;
   request.sent_at = now;
   const GatewayNameFrame name{request.named_gateway, request.diversion_quorum,
@@ -231,9 +232,9 @@ void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id, Rela
   FragmentOutcome outcome{flow_id};
   // The gateway only acknowledges or returns it.
   const bool is_query = !relayed.is_first_transmission && route.is_diverted;
-  if (!is_query &&
-      !trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name,
-                                           std::max(new_deadline - fragment.deadline, 0us))) {
+  const Duration age = std::max(new_deadline - fragment.deadline, 0us);
+  if (trunk->admission.is_premature(now, name, age) ||
+      (!is_query && !trunk->admission.try_admit_fragment(now, relayed.identity, fragment, name))) {
     outcome.drop_reason = DropReason::kGatewayOverload;
   } else if (!trunk->writer.send_message(
                  is_diverted ? TrunkMessage(DivertedFrame{relayed}) : relayed,

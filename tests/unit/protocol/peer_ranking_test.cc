@@ -114,6 +114,23 @@ TEST_F(PeerRankingTest, UsesAllPeersInGeneralOverload) {
   }
 }
 
+TEST_F(PeerRankingTest, DemotesNoPeerWhileMostAreDelayedInTurn) {
+  for (std::size_t turn = 0; turn < 20; ++turn) {
+    std::vector<Duration> delays(9, 1ms);
+    delays[turn % delays.size()] = 600ms;
+    const std::vector<PeerRank> ranks = measure_peers(1s, delays);
+    if (turn >= 4) {
+      EXPECT_THAT(ranks, Each(kPreferred)) << "turn " << turn;
+    }
+  }
+}
+
+TEST_F(PeerRankingTest, DemotesPeerThatStaysFarSlowerInGeneralOverload) {
+  measure_peers(2s, {150ms, 150ms, 150ms});
+  EXPECT_THAT(measure_peers(1s, {150ms, 3s, 150ms}), Each(kPreferred));
+  EXPECT_THAT(measure_peers(3s, {150ms, 3s, 150ms}), ElementsAre(kPreferred, kSlow, kPreferred));
+}
+
 TEST_F(PeerRankingTest, DemotesSilentPeerInGeneralOverload) {
   measure_demotion_under_load({0.8, 1, 1}, 3);
   measure_peers(1s, {50ms, 50ms, 50ms});

@@ -98,6 +98,7 @@ Result<VirtualNetwork> VirtualNetwork::enter(const Scenario& scenario) {
   }
   VirtualNetwork network;
   const checker::Topology& topology = network.topology_ = scenario.topology;
+  network.has_link_offload_ = scenario.cluster.has_link_offload;
   std::vector<std::size_t> node_counts(topology.region_count);
   for (const Role role : kNodeRoles) {
     for (std::size_t index = 0; result && index < topology.get_total_node_count(role); ++index) {
@@ -297,12 +298,13 @@ Result<> VirtualNetwork::add_namespace(const IpAddress& ip, NodeNamespace& node_
   if (!descriptor) return descriptor.error();
   node_namespace = {ip, *std::move(descriptor), link_count_};
 
+  const char* const options = has_link_offload_ ? "" : "gso_max_segs 1";
   const Result<> result = run_with_input(
-      "ip -batch -", fmt::format("link add veth{0} type veth peer name {4} netns {1}\n"
+      "ip -batch -", fmt::format("link add veth{0} {5} type veth peer name {4} {5} netns {1}\n"
                                  "address add {2} peer {3} dev veth{0}\n"
                                  "link set veth{0} up\n",
                                  link_count_++, node_namespace.get_path(), kRouterIp, to_string(ip),
-                                 kNodeInterfaceName));
+                                 kNodeInterfaceName, options));
   if (!result) return result;
   return run_with_input(
       fmt::format("{} ip -batch -", fmt::join(node_namespace.get_command_prefix(), " ")),

@@ -51,6 +51,7 @@ class VirtualNetwork {
   Result<> add_namespace(const IpAddress& ip, NodeNamespace& node_namespace);
 
   checker::Topology topology_;
+  bool has_link_offload_ = true;
   std::unique_ptr<RegionDelay> region_delay_;
   std::map<NodeId, NodeNamespace> namespaces_;
   std::vector<NodeNamespace> core_namespaces_;

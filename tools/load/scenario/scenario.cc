@@ -45,6 +45,7 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   read_thread_count(table["handshake_threads"], cluster.handshake_thread_count);
   cluster.flow_lifetime = read_optional_duration(table["flow_lifetime_s"]);
   cluster.has_segmentation_offload = table["segmentation_offload"].read_boolean(false);
+  cluster.has_link_offload = table["link_offload"].read_boolean(true);
   for (const ConfigValue& value : table["overrides"].read_array()) {
     const std::string& text = cluster.overrides.emplace_back(value.read_string());
     // The generator groups datagrams by proxy worker, so it must know their number.

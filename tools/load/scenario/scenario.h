@@ -106,6 +106,7 @@ struct ClusterSettings {
   std::size_t handshake_thread_count = 1;
   std::optional<Duration> flow_lifetime;
   bool has_segmentation_offload = false;
+  bool has_link_offload = true;  // A TCP packet may exceed the MTU of a node's own link.
   std::vector<std::string> overrides;
   // These two are by cell index.
   std::vector<std::uint16_t> cell_weights = {Cell().weight};  // At time 0.

@@ -80,7 +80,7 @@ class RequestQueueTest : public testing::Test, public RequestQueueOutput {
     } else if (kind != kUplink) {
       core_socket_.push_back(index);
     } else if (proxy_.try_admit_fragment(now_, std::to_string(index), {.message_id = {1, index}},
-                                         {.priority = MessagePriority::kNewRequest}, 0s)) {
+                                         {.priority = MessagePriority::kNewRequest})) {
       trunk_socket_.push_back(index);
     } else {
       ++outcome_.refused_counts[kind];
@@ -254,6 +254,13 @@ TEST_F(RequestQueueTest, LinkLimitsAdmissionLikeCpuTime) {
   EXPECT_THAT(offer_load({kLinkCapacity / 4, kLinkCapacity / 4}, 5s).refused_counts, kNoRefusals);
 }
 
+TEST_F(RequestQueueTest, GrowingLinkQueueCausesRefusalsBeforeItTakesTwoSeconds) {
+  link_time_ = 10 * (kServiceTime + kReadTime);
+  const Outcome outcome = offer_load({0.06, 0.06}, 30s);
+  EXPECT_THAT(outcome.max_delays, testing::Each(testing::Lt(2s)));
+  EXPECT_GT(outcome.goodputs[kUplink] + outcome.goodputs[kDownlink], 0.085);
+}
+
 TEST_F(RequestQueueTest, LinkQueueThatDrainsWithinSecondsCausesNoRefusal) {
   link_idle_at_ = now_ + 3s;
   link_time_ = 5 * (kServiceTime + kReadTime);
@@ -374,8 +381,8 @@ TEST(UplinkAdmissionTest, ForgetsLevelThatIsNotRepeated) {
   const MonotonicTime now{1h};
   proxy::UplinkAdmission admission;
   admission.set_level(now, {.fractions = {}});
-  EXPECT_FALSE(admission.try_admit_fragment(now, "alice", {}, {}, 0s));
-  EXPECT_TRUE(admission.try_admit_fragment(now + timing::kAdmissionLifetime, "alice", {}, {}, 0s));
+  EXPECT_FALSE(admission.try_admit_fragment(now, "alice", {}, {}));
+  EXPECT_TRUE(admission.try_admit_fragment(now + timing::kAdmissionLifetime, "alice", {}, {}));
 }
 
 TEST(UplinkAdmissionTest, RefusesRetransmissionOnlyWhileOriginalIsQueued) {
@@ -383,9 +390,9 @@ TEST(UplinkAdmissionTest, RefusesRetransmissionOnlyWhileOriginalIsQueued) {
   proxy::UplinkAdmission admission;
   admission.set_level(now, {.queue_delay = 2s});
   const GatewayNameFrame name{.is_retransmission = true, .priority = MessagePriority::kNewCall};
-  EXPECT_FALSE(admission.try_admit_fragment(now, "alice", {}, name, 1s));
-  EXPECT_TRUE(admission.try_admit_fragment(now, "alice", {}, name, 3s));
-  EXPECT_TRUE(admission.try_admit_fragment(now, "alice", {}, {.is_retransmission = true}, 1s));
+  EXPECT_TRUE(admission.is_premature(now, name, 1s));
+  EXPECT_FALSE(admission.is_premature(now, name, 3s));
+  EXPECT_FALSE(admission.is_premature(now, {.is_retransmission = true}, 1s));
 }
 
 }  // namespace
