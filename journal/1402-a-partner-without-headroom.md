@@ -21,6 +21,9 @@ The two changes were not run apart.
 - **The arrivals' rate starts at a fifth of the need, and grows by 30% a second.** A proxy that had never been saturated admitted all at once, and learned its limit 3 s of queue later.
   A phone that is refused in those first 6 s is still in time at its second probe. The allowance for new routes was not used for this: by its arithmetic, it converges to two thirds of the need.
 
+**That ramp first followed the admitted rate,** and so fell back whenever it had caught up. An idle partner then refused probes throughout the round, and 94 of 45,000 guests were late, by up to 12 s. It now grows while the surge lasts.
+With that, every copied phone of the same run was a guest within 33.5 s, and 3 got their second route up to 0.9 s late. On links of 2.8 times, own phones still lost nothing, but their p99 was 619 ms, and 219 of the guests' messages were lost.
+
 ## What stands in the way
 
 At 1.4 times, the probes alone add 18 to 36%, before any sender, and the queue reaches 8 s. The partner's own phones then search too, and the link never drains. Refusing cannot help, because it happens behind the link.
