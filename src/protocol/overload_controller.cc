@@ -89,7 +89,8 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
       ordinary_allowance_.update_allowance(now, elapsed, delay, max_allowance);
   const Duration standing_excess_delay =
       excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess, max_allowance);
-  link_.update_fraction(elapsed, delays.link);
+  // A trunk's delay includes the wait in this worker's own sockets.
+  link_.update_fraction(elapsed, std::max(delays.link - delays.input, 0us));
   const double link_fraction = link_.get_fraction();
   // No class is refused for the delay that a later one causes.
   const std::array fractions = {
