@@ -196,6 +196,30 @@ def test_certificate_client_keeps_its_path_at_another_listener(
             assert response.get_values("P-Asserted-Identity") == [f"<{client.uri}>"]
 
 
+@pytest.mark.parametrize("repeats_answer", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the repeated 200 makes the dialog private"
+))])
+def test_callee_gets_the_bye_at_another_listener(cluster, core, make_client, repeats_answer):
+    client = make_client().connect(cluster.listeners[0])
+    binding = register_client(client, core)
+    invite = binding.make_request(core, "INVITE")
+    core.send_message(invite)
+    answer = client.receive_final_message(invite).make_response(200, [client.contact])
+    client.send_message(answer)
+    while (received := core.receive_message(like=invite)).status_code != 200:
+        pass
+    client.close()
+    register_client(client.connect(cluster.listeners[1]), core)
+    if repeats_answer:
+        client.send_message(answer)
+        core.receive_message(like=invite)
+    bye = invite.replace_text("INVITE", "BYE").replace_text("z9hG4bK", "z9hG4bK2")
+    core.send_message(bye.replace_text(
+        f"To: {invite.get_value('To')}", f"To: {received.get_value('To')}"
+    ))
+    assert client.receive_message().get_value("Call-ID") == invite.get_value("Call-ID")
+
+
 def test_latest_connection_wins_over_one_that_seems_open(cluster, core, make_client):
     stale = make_client().connect(cluster.listeners[0])
     binding = register_client(stale, core)

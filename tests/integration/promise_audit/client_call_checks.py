@@ -4,7 +4,8 @@ import collections
 import dataclasses
 from collections.abc import Callable, Iterator
 
-from promise_audit.call_checks import MAX_SEND_LAG_S, check_parties
+from promise_audit import call_checks
+from promise_audit.call_checks import MAX_SEND_LAG_S
 from promise_audit.call_record import INITIAL_CSEQ, Transaction
 from promise_audit.checks import check_exits, overlaps_fault
 from promise_audit.client_calls import ClientCallRecord
@@ -16,10 +17,12 @@ from promise_audit.record import TIMESTAMP_ERROR_S
 ClientCallCheck = Callable[[ClientCallRecord], Iterator[str]]
 
 MAX_TRANSACTION_S = 10
+CALL_ID_PREFIX_SIZE = 16
 
 
 def list_covered_transactions(record: ClientCallRecord) -> list[Transaction]:
-    """Return those during which each party had one process, or one working connection."""
+    """Return those during which each party had one process, or one working connection, and
+    those of pushed calls."""
     calls = {call.call_id: call for call in record.calls}
     failed_call_ids = {
         entry.call_id for entry in record.transactions
@@ -28,6 +31,8 @@ def list_covered_transactions(record: ClientCallRecord) -> list[Transaction]:
 
     def is_covered(entry: Transaction) -> bool:
         call = calls[entry.call_id]
+        if entry.call_id in record.pushed_call_ids:
+            return True
         if entry.call_id in failed_call_ids and entry.cseq != INITIAL_CSEQ:
             return False
         start_time = call.start_time if entry.cseq.startswith("1 ") else entry.start_time
@@ -66,6 +71,20 @@ def check_executions(record: ClientCallRecord) -> Iterator[str]:
             yield f"{entry} was executed"
 
 
+def check_parties(record: ClientCallRecord) -> Iterator[str]:
+    """A known issue prefixes the Call-ID if a callee has repeated its 200 on a new connection."""
+    covered = set(list_covered_transactions(record))
+    unacknowledged_ids = {
+        entry.call_id for entry in record.transactions
+        if entry.cseq == "1 ACK" and entry.status_code is None and entry not in covered
+    }
+    executions = [
+        entry for entry in record.executions
+        if entry.call_id[CALL_ID_PREFIX_SIZE:] not in unacknowledged_ids
+    ]
+    return call_checks.check_parties(dataclasses.replace(record, executions=executions))
+
+
 def count_call_observations(record: ClientCallRecord) -> list[tuple[str, int, int]]:
     """Return the name, count and required count of each kind of observation."""
     calls = {call.call_id: call for call in record.calls}
@@ -84,6 +103,7 @@ def count_call_observations(record: ClientCallRecord) -> list[tuple[str, int, in
         ("transactions", len(record.transactions), 2000),
         ("transactions that must succeed", len(covered), 1500),
         ("BYEs after a party's restart", survivor_count, 100),
+        ("pushed calls", len(record.pushed_call_ids), 30),
         ("softphone calls", record.softphone_call_count, 20),
         ("faults", len(record.faults), 15),
     ]
@@ -112,5 +132,7 @@ def generate_client_call_mutations(
     yield check_executions, append_entry(record, "transactions", bye._replace(reason="no-flow"))
     yield check_executions, append_entry(record, "executions", execution)
     yield check_parties, append_entry(record, "executions", execution._replace(receiver="other"))
+    pushed = next(item for item in record.transactions if item.call_id in record.pushed_call_ids)
+    yield check_calls, append_entry(record, "transactions", pushed._replace(status_code=480))
     yield check_exits, append_entry(record, "exited_nodes", "listener:0")
     yield check_coverage, dataclasses.replace(record, softphone_call_count=0)

@@ -18,14 +18,14 @@ from harness.ports import PortAllocator
 from harness.token_issuer import TokenIssuer
 from promise_audit.call_record import CallRecord
 from promise_audit.call_traffic import CallTraffic, register_phone
-from promise_audit.client_devices import Device, SendBytes
+from promise_audit.client_devices import Device
 from promise_audit.client_record import ClientProcess, StateKind
 from promise_audit.client_recorder import FAULT_PHASE_S, create_devices, start_client_cluster
 from promise_audit.network_recorder import CALL_WEIGHTS
+from promise_audit.pushed_calls import PUSH_RELAY_SET, PushedCalls
 from promise_audit.random_faults import RandomFaults
 from promise_audit.record import MAX_DELAY_S
 from promise_audit.recorder import REGISTRATION_TIMEOUT_S
-from promise_audit.sip_wire import build_response
 from promise_audit.softphone_calls import PASSWORDS, open_softphone_calls
 from promise_audit.user_agent import UserAgent, wait_for_event
 
@@ -38,6 +38,7 @@ WARM_UP_S = 10
 @dataclass
 class ClientCallRecord(CallRecord):
     processes: list[ClientProcess] = field(default_factory=list)
+    pushed_call_ids: list[str] = field(default_factory=list)
     softphone_call_count: int = 0
 
 
@@ -51,9 +52,13 @@ def record_client_calls(
     devices = create_devices(cluster, ports, issuer, DOMAIN)
     record = ClientCallRecord()
     faults = RandomFaults(cluster, record, seed)
-    with run_core(cluster), open_softphone_calls(cluster, ports) as softphone_calls:
+    pushed_calls = PushedCalls(cluster, ports, issuer, record.pushed_call_ids, seed)
+    with run_core(cluster) as core, open_softphone_calls(cluster, ports) as softphone_calls:
+        core.add_destinations({PUSH_RELAY_SET: pushed_calls.relay_address})
         try:
-            asyncio.run(_record_events(cluster, devices, record, softphone_calls, faults, seed))
+            asyncio.run(_record_events(
+                cluster, devices, record, softphone_calls, pushed_calls, faults, seed
+            ))
         finally:
             record.write_json(cluster.directory / "record.json")
     return record
@@ -61,7 +66,7 @@ def record_client_calls(
 
 async def _record_events(
     cluster: Cluster, devices: Sequence[Device], record: ClientCallRecord,
-    softphone_calls: Iterator[None], faults: RandomFaults, seed: int,
+    softphone_calls: Iterator[None], pushed_calls: PushedCalls, faults: RandomFaults, seed: int,
 ) -> None:
     def run_softphones() -> None:
         while not caller_task.done():
@@ -82,7 +87,9 @@ async def _record_events(
             async with asyncio.timeout(REGISTRATION_TIMEOUT_S):
                 while sum(item.ready_time < math.inf for item in record.processes) < len(devices):
                     await asyncio.sleep(0.1)
-            caller_task = calls.create_task(_place_calls(traffic, random.Random(seed)))
+            phones = list(traffic.phones.values())
+            caller_task = calls.create_task(_place_calls(traffic, phones, random.Random(seed)))
+            calls.create_task(pushed_calls.place_calls(traffic, record, caller_task.done))
             calls.create_task(asyncio.to_thread(run_softphones))
             await asyncio.to_thread(faults.run_tolerated_faults, FAULT_PHASE_S, "listener:0")
             caller_task.cancel()
@@ -90,8 +97,9 @@ async def _record_events(
             task.cancel()
 
 
-async def _place_calls(traffic: CallTraffic, generator: random.Random) -> None:
-    phones = list(traffic.phones.values())
+async def _place_calls(
+    traffic: CallTraffic, phones: Sequence[UserAgent], generator: random.Random
+) -> None:
     start_time = time.monotonic()
     while True:
         start_time += generator.expovariate(CALLS_PER_S)
@@ -106,17 +114,6 @@ async def _run_device(
     party: UserAgent,
 ) -> None:
     """The SIP stack outlives each process. Only a listener's client registers again."""
-
-    def send_bytes(message: bytes) -> None:
-        party.send_bytes(message)
-
-    def handle_message(message: bytes, _send_bytes: SendBytes) -> None:
-        if message.startswith(b"OPTIONS "):  # An agent's probe.
-            send_bytes(build_response(message))
-        else:
-            party.handle_message(message, send_bytes)
-
-    party.host_port = str(device.stack_address)
     for number in itertools.count(1):
         state = device.saved_states[-1] if device.saved_states else b""
         port = 0 if device.has_flow else generator.choice(cluster.listeners).address.port
@@ -127,8 +124,7 @@ async def _run_device(
         record.processes.append(process)
         with contextlib.suppress(OSError):
             is_killed = generator.random() < 0.6
-            async with device.run_client(process, state, handle_message, is_killed) as client:
-                party.send_bytes = client.send_bytes
+            async with device.run_for_party(party, process, state, is_killed) as client:
                 try:
                     if number == 1 or not device.has_flow:
                         await asyncio.wait_for(register_phone(party, number), MAX_DELAY_S)
@@ -136,5 +132,4 @@ async def _run_device(
                     await wait_for_event(client.is_closed, generator.uniform(*LIFETIME_RANGE_S))
                 finally:
                     process.end_time = time.monotonic()
-                    party.send_bytes = lambda _message: None
         await asyncio.sleep(0.05)

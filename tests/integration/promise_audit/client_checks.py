@@ -122,7 +122,9 @@ def check_resumptions(record: ClientRecord) -> Iterator[str]:
             )
             or any(
                 other.state_kind == StateKind.CLONE
-                and other.start_time < process.end_time and process.start_time < other.end_time
+                and other.start_time < process.end_time
+                # Two processes raise the flow's numbers above those of the next few seconds.
+                and process.start_time < other.end_time + MAX_DELAY_S
                 for other in processes[process.phone]
             )
         )
@@ -158,8 +160,8 @@ def check_expiry(record: ClientRecord) -> Iterator[str]:
 
 
 def check_refusals(record: ClientRecord) -> Iterator[str]:
-    """P5: a response that says "not sent" is true."""
-    delivered_ids = {delivery.message_id for delivery in record.deliveries}
+    """P5: a response that says "not sent" is true of a request that has one copy."""
+    delivered_ids = {item.message_id for item in record.deliveries} - set(record.copied_ids)
     for refusal in record.refusals:
         if refusal.reason not in UNCERTAIN_REASONS and refusal.message_id in delivered_ids:
             yield f"{refusal} was delivered"
@@ -226,6 +228,7 @@ def count_observations(record: ClientRecord) -> list[tuple[str, int, int]]:
         ("keepalive replies", len(record.keepalive_replies), 500),
         ("replays", record.replay_count, 2000),
         ("acknowledgements", len(record.acknowledged_message_ids), 500),
+        ("requests that the core sent twice", len(record.copied_ids), 200),
         ("refusals", len(record.refusals), 100),
         ("messages of revoked phones", len(list_revoked_messages(record)), 50),
     ]

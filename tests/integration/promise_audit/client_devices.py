@@ -20,8 +20,9 @@ from harness.ports import PortAllocator
 from harness.processes import ChildProcess
 from harness.token_issuer import TokenIssuer
 from promise_audit.client_record import ClientProcess, DeviceKind
+from promise_audit.sip_wire import build_response
+from promise_audit.user_agent import SendBytes, UserAgent
 
-SendBytes = Callable[[bytes], object]
 HandleMessage = Callable[[bytes, SendBytes], None]
 
 TOKEN_LIFETIME_S = 3600
@@ -98,6 +99,26 @@ class Device:
         if self.kind == DeviceKind.PYTHON:
             return self._run_python(state, handle_message)
         return self._run_child(state, handle_message, is_killed)
+
+    @contextlib.asynccontextmanager
+    async def run_for_party(
+        self, party: UserAgent, process: ClientProcess, state: bytes, is_killed: bool
+    ) -> AsyncIterator[RunningClient]:
+        """As `run_client`. `party` outlives the client, and its messages are then dropped."""
+
+        def handle_message(message: bytes, send_bytes: SendBytes) -> None:
+            if message.startswith(b"OPTIONS "):  # An agent's probe.
+                send_bytes(build_response(message))
+            else:
+                party.handle_message(message, lambda response: party.send_bytes(response))
+
+        party.host_port = str(self.stack_address)
+        async with self.run_client(process, state, handle_message, is_killed) as client:
+            party.send_bytes = client.send_bytes
+            try:
+                yield client
+            finally:
+                party.send_bytes = lambda _message: None
 
     def _make_command(self, state_path: Path) -> list[object]:
         if self.kind == DeviceKind.AGENT:

@@ -56,5 +56,6 @@ class ClientRecord(Record):
     revocations: dict[str, tuple[float, float]] = field(default_factory=dict)
     keepalives: list[Keepalive] = field(default_factory=list)  # One for each distinct datagram.
     keepalive_replies: list[Keepalive] = field(default_factory=list)
+    copied_ids: list[str] = field(default_factory=list)  # The core sent them to each gateway.
     replay_count: int = 0
     store_write_count: int = 0  # The highest of the stores' counters at the end.

@@ -15,7 +15,7 @@ from harness.platforms import is_bridge_built
 from harness.ports import Address, PortAllocator
 from harness.token_issuer import TokenIssuer
 from promise_audit.capture import flip_random_bit, run_capture
-from promise_audit.client_devices import Device, RunningClient, SendBytes
+from promise_audit.client_devices import Device, RunningClient
 from promise_audit.client_record import ClientProcess, ClientRecord, DeviceKind, StateKind
 from promise_audit.client_replays import KeepaliveReplayer, parse_saved_state
 from promise_audit.random_faults import RandomFaults
@@ -23,7 +23,7 @@ from promise_audit.record import MAX_DELAY_S, Refusal
 from promise_audit.recorder import CORE_CONNECT_DELAY_S, REGISTRATION_TIMEOUT_S, start_tasks
 from promise_audit.sip_traffic import Phone, SipTraffic
 from promise_audit.sip_wire import build_response, get_header, get_message_id
-from promise_audit.user_agent import wait_for_event
+from promise_audit.user_agent import SendBytes, wait_for_event
 
 DEVICE_COUNTS = {
     DeviceKind.AGENT: 6, DeviceKind.PYTHON: 10, DeviceKind.NATIVE: 4, DeviceKind.JAVA: 2,
@@ -31,6 +31,7 @@ DEVICE_COUNTS = {
 }
 CLONED_DEVICE_COUNT = 4
 TRANSACTIONS_PER_S = 100
+COPIED_FRACTION = 0.1  # Of the core's requests.
 FAULT_PHASE_S = 100
 FINAL_PHASE_S = 15
 STATE_WEIGHTS = {StateKind.LATEST: 70, StateKind.BACKUP: 24, StateKind.DAMAGED: 6}
@@ -98,6 +99,7 @@ class DeviceTraffic(SipTraffic):
         self.is_restarting = asyncio.Event()
         self.is_stopping = asyncio.Event()
         self._processes = record.processes
+        self._copied_ids = record.copied_ids
         self._seed = seed
         self._listener_ports = [listener.address.port for listener in cluster.listeners]
         self._senders: dict[str, list[Phone]] = collections.defaultdict(list)
@@ -200,6 +202,13 @@ class DeviceTraffic(SipTraffic):
             duration_s = generator.choice([generator.uniform(0, 1), generator.uniform(5, 15)])
             await wait_for_event(client.is_closed, 0 if self.is_stopping.is_set() else duration_s)
             self._senders[device.identity].remove(phone)
+
+    def _send_downlink(self, request: bytes, gateway_port: int) -> None:
+        is_copied = self._random.random() < COPIED_FRACTION
+        if is_copied:
+            self._copied_ids.append(get_message_id(request))
+        for port in self._gateway_connections if is_copied else [gateway_port]:
+            super()._send_downlink(request, port)
 
     def _record_refusal(self, message: bytes) -> bool:
         if not message.startswith(b"SIP/") or message.startswith(b"SIP/2.0 200"):

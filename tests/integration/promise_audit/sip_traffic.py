@@ -147,7 +147,10 @@ class SipTraffic:
                 "MESSAGE", phone.contact, f"TCP {self._core_address}", f"Route: {phone.path}"
             )
             self._record_send(request, phone.identity, port)
-            self._gateway_connections[port].send_message(request)
+            self._send_downlink(request, port)
+
+    def _send_downlink(self, request: bytes, gateway_port: int) -> None:
+        self._gateway_connections[gateway_port].send_message(request)
 
     def _send_uplink(self, phone: Phone, message: bytes) -> None:
         self._record_send(message, phone.identity, gateway_port=None)

@@ -95,6 +95,7 @@ class UserAgent:
         self.uri = uri
         self.transport = transport
         self.host_port = ""
+        self.contact_parameters = ""
         self.send_bytes: SendBytes
         self.dialogs: dict[str, Dialog] = {}
         self._record = record
@@ -244,4 +245,5 @@ class UserAgent:
         ])
 
     def _format_contact(self) -> str:
-        return f"Contact: <sip:party@{self.host_port};transport={self.transport}>"
+        parameters = f";transport={self.transport}{self.contact_parameters}"
+        return f"Contact: <sip:party@{self.host_port}{parameters}>"
