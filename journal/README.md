@@ -515,6 +515,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1003](1003-cost-of-three-routes.md) What the third route costs
 - [1004](1004-links-that-queue.md) Links that queue
 - [1005](1005-full-size.md) Twelve million phones, twice
+- [1006](1006-full-size-again.md) Twelve million phones after the work on speed
 - [1020](1020-one-ranking-of-peers.md) One ranking of peers
 - [1021](1021-leaving-a-slow-gateway.md) Leaving a slow gateway without duplicates
 - [1022](1022-clearing-the-ground.md) What went with the releases before 0.4.0
@@ -571,3 +572,36 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1342](1342-tests-of-resumption-and-tokens.md) Resumption and token login, tested as a user
 - [1343](1343-cheaper-stores.md) What a new flow costs the stores
 - [1360](1360-review-of-changed-checks.md) Review of the checks that changed since d29c8cd
+- [1400](1400-cells.md) Cells, homes and partners
+- [1401](1401-guests.md) How a phone continues in its partner cell
+- [1402](1402-a-partner-without-headroom.md) A partner without headroom
+- [1420](1420-packets-of-a-new-flow.md) The packets of a new flow
+- [1421](1421-cpu-time-of-a-new-flow.md) The CPU time of a new flow
+- [1423](1423-finding-a-home.md) Finding a home
+- [1440](1440-charging-softirq-time.md) Comparing the whole job
+- [1441](1441-polled-event-loops.md) One thread that polls
+- [1442](1442-kernel-bypass.md) No AF_XDP back end
+- [1443](1443-cpu-time-of-this-release.md) The CPU time of this release
+- [1460](1460-cost-of-a-message.md) The cost of a message in a gateway
+- [1461](1461-pacing-timers.md) Pacing timers saturated the trunk threads
+- [1462](1462-batches-and-segments.md) Batches and segments at the deployment's load
+- [1463](1463-pacing-calls.md) Pacing calls, and two limits of admission
+- [1480](1480-copies-in-the-partner.md) Copies in the partner
+- [1481](1481-one-store-client.md) One store client, and timed commits
+- [1500](1500-calls-between-cells.md) Calls between cells
+- [1520](1520-one-plan-for-all-cells.md) One plan for all cells
+- [1521](1521-a-cell-in-a-certificate.md) A cell, or many nodes, in one certificate
+- [1522](1522-revocations-across-cells.md) Revocations across cells
+- [1540](1540-checking-regions.md) Checking regions from outside
+- [1541](1541-headroom-of-a-partner.md) The headroom of a partner
+- [1542](1542-120-million-phones.md) 120 million phones
+- [1560](1560-a-refusal-is-true.md) A refused INVITE is never sent
+- [1561](1561-an-idle-tcp-phone-takes-turns.md) An idle phone on TCP tries its routes in turn
+- [1562](1562-five-interfaces.md) The same transactions through all five interfaces
+- [1563](1563-containers.md) Containers and Kubernetes
+- [1564](1564-resumption-measured-again.md) Resumption, measured again
+- [1600](1600-load-until-something-gives.md) Raising a cell's load until something gives
+- [1620](1620-directories-by-job.md) Directories by job, tests by feature
+- [1621](1621-shared-nat.md) One NAT, and two independent checks of P2
+- [1701](1701-what-a-call-costs.md) Pacing calls by what a call costs
+- [1702](1702-a-dead-third-route.md) A retransmission through a dead third route
