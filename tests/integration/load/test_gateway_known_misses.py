@@ -77,3 +77,13 @@ def test_gateway_keeps_half_of_its_throughput_in_each_second_of_a_surge(tmp_path
     # Each point covers 1 s. The surge starts at 5 s, and the recovery must end at 22 s.
     if min(forwarded_counts[5:22]) < min(forwarded_counts[2:5]) / 2:
         raise MissedBoundError(forwarded_counts)
+
+
+def test_call_overload_admits_calls_at_a_steady_rate(tmp_path):
+    report = run_variant(tmp_path, "gateway-call-overload", {"at_s = 5,": "at_s = 0,"})
+    admitted_counts = [
+        point["messages_sent"] - point["messages_undelivered"] for point in report["time_series"]
+    ]
+    # Each point covers 1 s. The overload ends at 30 s.
+    sums = [sum(admitted_counts[start : start + 3]) for start in range(15, 30, 3)]
+    assert min(sums) > max(sums) / 3, admitted_counts
