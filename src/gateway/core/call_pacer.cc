@@ -48,8 +48,9 @@ Duration CallPacer::update_delay(const Batch& batch) {
       recent_other_count_ / kRateTimeConstant.count() / batch.capacity_per_s;
   const double messages_per_call =
       std::min((call_message_count_ + 1) / (call_count_ + 1), kMaxMessagesPerCall);
-  const double calls_per_s = std::max(target_utilization_ - other_utilization, kMinCallUtilization) *
-                             batch.capacity_per_s / messages_per_call;
+  const double calls_per_s =
+      std::max(target_utilization_ - other_utilization, kMinCallUtilization) *
+      batch.capacity_per_s / messages_per_call;
 
   const Seconds delay = std::max(Seconds(queued_call_count_ / calls_per_s) - elapsed, Seconds(0));
   const bool is_faster =
