@@ -34,8 +34,10 @@ REMOTE_URI = format_uri("busy", 14)
 
 
 def add_entries(record: RegionRecord, **entries: object) -> RegionRecord:
-    lists = {name: [*getattr(record, name), entry] for name, entry in entries.items()}
-    return dataclasses.replace(record, **lists)  # type: ignore[arg-type]
+    mutated = copy.copy(record)
+    for name, entry in entries.items():
+        setattr(mutated, name, [*getattr(record, name), entry])
+    return mutated
 
 
 def generate_mutations(record: RegionRecord) -> Mutations:
@@ -66,7 +68,7 @@ def _mutate_requests(record: RegionRecord) -> Mutations:
     executions = [entry for entry in record.executions if entry != execution]
     executions.append(execution._replace(time=request.start_time + 11))
     yield call_checks.check_delay, dataclasses.replace(record, executions=executions)
-    for check, entries in (
+    additions: list[tuple[Check, dict[str, object]]] = [
         (call_checks.check_responses, {"transactions": failure}),
         (call_checks.check_refusals, {"transactions": failure, "gateway_refusals": refusal}),
         (call_checks.check_offline_answers, {"gateway_refusals": refusal}),
@@ -75,7 +77,8 @@ def _mutate_requests(record: RegionRecord) -> Mutations:
         (check_parties, {"executions": execution._replace(receiver=REMOTE_URI)}),
         (check_acknowledgements, {"acknowledged_ids": "unknown"}),
         (check_exits, {"exited_nodes": "proxy:0"}),
-    ):
+    ]
+    for check, entries in additions:
         yield check, add_entries(record, **entries)
 
 
@@ -110,14 +113,15 @@ def _mutate_commands(record: RegionRecord) -> Mutations:
     long_cut = cut._replace(start_time=0)
     counts = dict.fromkeys(range(3), cell_checks.NODES_PER_CELL)
     diagnosis = Diagnosis(time, time + 10, REMOTE_URI, 0, counts, [2])
-    for check, entries in (
+    additions: list[tuple[Check, dict[str, object]]] = [
         (cell_checks.check_revocations, {"revocations": revocation}),
         (cell_checks.check_revocation_reports, {"revocations": revocation, "outages": cut}),
         (cell_checks.check_diagnoses, {"diagnoses": diagnosis, "outages": cut}),
         (cell_checks.check_diagnoses, {"diagnoses": diagnosis._replace(flow_regions=[])}),
         (cell_checks.check_lag, {"lag_samples": LagSample(time, 0, 0.2), "outages": long_cut}),
         (cell_checks.check_lag, {"lag_samples": LagSample(time, 0, 2)}),
-    ):
+    ]
+    for check, entries in additions:
         yield check, add_entries(record, **entries)
 
 

@@ -116,7 +116,7 @@ def rotate_keys(operator: Operator) -> None:
     """One rotation precedes the outage. The second renews the guests' flows in the partner."""
     deployment = operator.deployment
     with operator.expect_renewals():
-        for command in (["add"], ["activate", 2], ["deprecate", 1]):
+        for command in (["add"], ["activate", "2"], ["deprecate", "1"]):
             deployment.change_plan("key", *command)
         time.sleep(10)
         deployment.change_plan("key", "retire", 1)
@@ -124,7 +124,7 @@ def rotate_keys(operator: Operator) -> None:
     with kill_region(operator):
         time.sleep(15)
         with operator.expect_renewals():
-            for command in (["add"], ["activate", 3], ["deprecate", 2]):
+            for command in (["add"], ["activate", "3"], ["deprecate", "2"]):
                 deployment.change_plan("key", *command, regions=[1, 2])
             time.sleep(15)
     time.sleep(20)

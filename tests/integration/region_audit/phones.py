@@ -135,7 +135,10 @@ class RegionPhone:
                 writer.write(message)
 
         self.party.send_bytes = send_bytes
-        tasks = [*map(asyncio.create_task, (self._register_contact(), _send_pings(send_bytes)))]
+        tasks = [
+            asyncio.create_task(self._register_contact()),
+            asyncio.create_task(_send_pings(send_bytes)),
+        ]
         try:
             while True:
                 async with asyncio.timeout(LISTENER_TIMEOUT_S):

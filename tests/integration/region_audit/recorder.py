@@ -33,10 +33,11 @@ WARM_UP_S = 15
 CONNECT_TIMEOUT_S = 60
 CAPTURE_INTERVAL_S = 0.05
 
-FLOW_KINDS = [kind for kind in PhoneKind if kind != PhoneKind.LISTENER]
+KINDS = list(PhoneKind.__members__.values())
+FLOW_KINDS = [kind for kind in KINDS if kind != PhoneKind.LISTENER]
 # The regions and kinds of each group's phones.
-GROUPS = {
-    "busy": [*itertools.product(REGIONS, PhoneKind), *itertools.product([0], FLOW_KINDS)],
+GROUPS: dict[str, list[tuple[int, PhoneKind]]] = {
+    "busy": [*itertools.product(REGIONS, KINDS), *itertools.product([0], FLOW_KINDS)],
     "idle": [*itertools.product([0, 0, 1], FLOW_KINDS)],  # They only get calls.
     "victim": [(0, PhoneKind.C_LIBRARY), (0, PhoneKind.TOKEN), (1, PhoneKind.RESUMED)],
     # A case starts these two.
