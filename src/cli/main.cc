@@ -2,6 +2,8 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <absl/strings/ascii.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -103,12 +105,12 @@ void add_seconds_option(CLI::App& command, const std::string& name, auto& target
 }
 
 // CLI11 would read "010" as 8.
-template <typename Integer>
-CLI::Validator make_decimal_range(Integer minimum, Integer maximum) {
-  const auto remove_leading_zeros = [](std::string& text) {
-    while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
-    return std::string();
-  };
+std::string remove_leading_zeros(std::string& text) {
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  return {};
+}
+
+CLI::Validator make_decimal_range(int minimum, int maximum) {
   return CLI::Validator(remove_leading_zeros, "") & CLI::Range(minimum, maximum);
 }
 
@@ -593,9 +595,9 @@ void CommandLine::add_certificate_commands() {
             "--lifetime",
             [this](std::int64_t seconds) { certificate_.lifetime = std::chrono::seconds(seconds); },
             "Such as 90d, 12h, 30m or 5s (default 365d; 3650d for an authority)")
-        ->transform(CLI::AsNumberWithUnit(seconds_by_unit, CLI::AsNumberWithUnit::UNIT_REQUIRED))
-        ->transform(make_decimal_range(std::int64_t{1},
-                                       std::chrono::seconds(std::chrono::years(100)).count()))
+        ->transform(CLI::Validator(remove_leading_zeros, "") &
+                    CLI::AsNumberWithUnit(seconds_by_unit, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+        ->check(CLI::Range(std::int64_t{1}, std::chrono::seconds(std::chrono::years(100)).count()))
         ->option_text("DURATION");
   }
   for (CLI::App* command : {&node, &phone}) {

@@ -85,5 +85,5 @@ def test_call_overload_admits_calls_at_a_steady_rate(tmp_path):
         point["messages_sent"] - point["messages_undelivered"] for point in report["time_series"]
     ]
     # Each point covers 1 s. The overload ends at 30 s.
-    sums = [sum(admitted_counts[start : start + 3]) for start in range(15, 30, 3)]
+    sums = [sum(admitted_counts[start:start + 3]) for start in range(15, 30, 3)]
     assert min(sums) > max(sums) / 3, admitted_counts
