@@ -280,7 +280,14 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
 
 void Flow::send_discovery(MonotonicTime now, Carrier carrier,
                           std::optional<SocketAddress> address) {
-  send_keepalive(now, make_discovery_route(address), {carrier, TrafficClass::kKeepalive});
+  // Any proxy answers a foreign epoch with its own, and the route's proxy saves a round trip.
+  const Route unknown = make_discovery_route(address);
+  const auto known = std::ranges::find_if(routes_, [&](const Route& route) {
+    return route.path.state == Path::State::kOpen &&
+           get_address(route, carrier.ip_version) == unknown.entry.address;
+  });
+  send_keepalive(now, known != routes_.end() ? *known : unknown,
+                 {carrier, TrafficClass::kKeepalive});
 }
 
 std::uint64_t Flow::send_cell_probe(MonotonicTime now, const SocketAddress& address,

@@ -50,6 +50,11 @@ bool CarrierSelector::record_reply(ProxyId proxy_id, Carrier carrier, bool is_si
   return false;
 }
 
+bool CarrierSelector::revert_to_udp() {
+  return !is_on_udp() && lost_probe_count_ != kLostProbesBeforeTcp &&
+         change_carrier({Transport::kUdp, carrier_.ip_version});
+}
+
 bool CarrierSelector::record_timeout(MonotonicTime now) {
   if (reply_deadline_ > now) return false;
   if (fallback_) return change_carrier(*fallback_);

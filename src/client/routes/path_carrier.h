@@ -14,9 +14,11 @@ class CarrierSelector {
   void record_network_change();
   void record_round();
   void record_large_message_loss();
-  // These three return whether the carrier has changed.
+  // These four return whether the carrier has changed.
   bool record_mtu_reply();
   bool record_reply(ProxyId proxy_id, Carrier carrier, bool is_silent, bool is_new_network);
+  // Call it while the flow is silent, for evidence that congestion had only delayed UDP.
+  bool revert_to_udp();
   bool record_timeout(MonotonicTime now);
   // Only the last probe before a change is sent unless `is_idle`.
   void send_due_probe(PathContext& context, bool is_idle);

@@ -52,6 +52,8 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
   if (find_frame<LossNoticeFrame>(frames) != nullptr) record_large_message_loss();
   if (find_frame<OverloadFrame>(frames) != nullptr) {
     overloaded_until_ = now + interval_.get_interval() + timing::kSendTimeout;
+    // Alone, it is the refusal of a connection by a proxy that has the phone's UDP path.
+    if (frames.size() == 1 && search_.is_silent() && carrier_.revert_to_udp()) revalidate_paths();
   }
   if (find_frame<MtuProbeFrame>(frames) != nullptr) {
     validated_at_ = now;
@@ -254,20 +256,29 @@ bool PathModel::accept_evidence(Route& route) {
 // Returns false if the reply came on a carrier that the flow does not change to. Answering its
 // challenge would move the proxy's downlink there.
 bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier) {
-  if (carrier_.record_reply(route.entry.proxy_id, carrier,
+  const bool is_late_udp_reply =
+      search_.is_silent() && carrier == Carrier{Transport::kUdp, get_carrier().ip_version};
+  if ((is_late_udp_reply && carrier_.revert_to_udp()) ||
+      carrier_.record_reply(route.entry.proxy_id, carrier,
                             search_.is_silent() && now >= overloaded_until_,
                             search_.is_new_network())) {
     revalidate_paths();
   }
   if (carrier != get_carrier()) return false;
   // Timeouts during a silence are no evidence against a proxy. A round that has waited for its end
-  // refreshes the NAT mappings, and otherwise a repair does.
+  // refreshes the required routes' NAT mappings. A repair does that for the rest, given capacity.
   if (const PathSearch search = std::exchange(search_, {}); search.is_silent()) {
     const bool is_idle = search.has_round() && !search.is_urgent();
     const bool skips_round = is_idle && round_deadline_ - now <= get_round_period() / 2;
+    int keepalive_count = 1;
     for (Route& other : routes_) {
       Path& path = other.path;
-      if (skips_round && path.due == Priority::kPeriodic) path.due = Priority::kNone;
+      if (path.due == Priority::kPeriodic && skips_round) path.due = Priority::kNone;
+      if (path.due == Priority::kPeriodic && is_idle && &other != &route &&
+          ++keepalive_count > required_count_) {
+        path.due = Priority::kNone;
+        path.is_stale = true;
+      }
       if (!other.is_planned) continue;
       path.timeout_count = std::min<std::uint8_t>(path.timeout_count, is_idle ? 0 : 1);
       path.is_stale |= std::exchange(path.miss_count, 0) != 0 && !search.has_round();
@@ -393,9 +404,9 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                       budget_,
                       output,
                       get_round_period(),
+                      round_deadline_,
                       has_pending_messages,
-                      options_.has_tcp_fallback && now >= overloaded_until_,
-                      round_deadline_};
+                      options_.has_tcp_fallback && now >= overloaded_until_};
   budget_.set_reserve(
       context.is_due(search_.get_outage_time()) ? 0 : std::min(count_intact_routes(), kRouteCount));
   repair_routes(context);

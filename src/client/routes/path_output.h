@@ -45,9 +45,10 @@ struct PathContext {
   PacketBudget& budget;
   PathOutput& output;
   Duration round_period;
+  MonotonicTime round_deadline;
   bool has_pending_messages;
   bool may_try_tcp;
-  MonotonicTime deadline = kNoDeadline;
+  MonotonicTime deadline = round_deadline;
 };
 
 // The tokens that an attempt to find a path needs: for a SYN, a datagram, and the last probe of the

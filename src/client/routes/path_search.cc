@@ -42,18 +42,25 @@ void PathSearch::start_search(MonotonicTime now) {
 // The silence continues, or a phone that often sleeps would never replace an unusable flow. The
 // keepalives that follow the change stand for the first step.
 void PathSearch::record_network_change(MonotonicTime now) {
-  is_new_network_ = is_urgent_ = is_check_due_ = true;
-  attempted_at_ = now;
+  is_new_network_ = is_urgent_ = true;
+  attempted_at_ = check_allowed_at_ = now;
   timeout_ = is_silent() ? Path{}.get_probe_timeout() : 0s;
   step_number_ = 1;
   backoff_count_ = 0;
 }
 
-// An idle flow's attempts follow its rounds, so that a fleet recovers at its usual rate.
+// An idle flow's attempts follow its rounds, so that a fleet recovers at its usual rate. An
+// admission check takes more packets than a round, so it waits for that attempt's timeout.
 void PathSearch::record_round(MonotonicTime now) {
-  is_check_due_ = true;
+  check_allowed_at_ =
+      std::min(check_allowed_at_, now + std::max(timeout_, Path{}.get_probe_timeout()));
   has_round_ = get_outage_time() <= now;
   if (has_round_ && !is_urgent_ && !is_admitted_) attempted_at_ = {};
+}
+
+void PathSearch::record_failed_check() {
+  check_allowed_at_ = kNoDeadline;
+  is_admitted_ = false;
 }
 
 // A handshake that was refused is preceded by one attempt only.
@@ -89,6 +96,8 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
   const Duration delay =
       std::min(compute_backoff(may_wait ? kQueueAllowance : timeout_, backoff_count_),
                std::max(timeout_, context.round_period / (context.has_pending_messages ? 4 : 2)));
+  // A reply just before a round would refresh every route twice.
+  if (may_wait && attempted_at_ + delay > context.round_deadline - delay / 4) return;
   // An admission check, which needs as many tokens, goes first. An idle flow without an open route
   // leaves it enough by its backoff.
   const int token_count = is_urgent_ || may_wait ? kTokensForAttempt + (is_outage ? 1 : 0) : 1;
@@ -174,7 +183,7 @@ bool PathSearch::take_free_discovery(MonotonicTime now) {
 
 MonotonicTime PathSearch::get_silence_deadline(Duration silence_timeout) const {
   if (is_admitted_) return discovery_count_ == 0 ? attempted_at_ + timeout_ : kNoDeadline;
-  return is_silent() && is_check_due_ ? silent_since_ + silence_timeout : kNoDeadline;
+  return is_silent() ? std::max(silent_since_ + silence_timeout, check_allowed_at_) : kNoDeadline;
 }
 
 }  // namespace sigedge::client

@@ -12,7 +12,7 @@ class PathSearch {
   void record_network_change(MonotonicTime now);
   void record_round(MonotonicTime now);
   // An admission check has timed out, or has got a retry hint.
-  void record_failed_check() { is_check_due_ = is_admitted_ = false; }
+  void record_failed_check();
   // The next attempts are discoveries at `address`. If the verdict `is_admission`, the network
   // works and the proxy has capacity, so a handshake follows them.
   void record_verdict(const SocketAddress& address, bool is_admission);
@@ -47,6 +47,7 @@ class PathSearch {
   MonotonicTime attempted_at_;
   MonotonicTime connected_at_ = kNoDeadline;  // Of the latest attempt on TCP.
   Duration timeout_{};                        // Of the latest attempt.
+  MonotonicTime check_allowed_at_;            // kNoDeadline from a failed check to the next round.
   SocketAddress verdict_address_;
   std::uint16_t step_number_ = 0;
   std::uint16_t backoff_count_ = 0;
@@ -57,7 +58,6 @@ class PathSearch {
   bool has_round_ = false;       // One has started, and waits for a reply to the search.
   bool is_new_network_ = false;
   bool is_admitted_ = false;
-  bool is_check_due_ = true;
 };
 
 }  // namespace sigedge::client

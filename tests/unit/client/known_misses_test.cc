@@ -40,21 +40,5 @@ TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(keepalive_gap, kFilterTimeout), "keepalive_gap");
 }
 
-// Expected to fail: an idle phone's 90 s start only with its first unanswered keepalive.
-TEST(ClientRecordLossTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreDead) {
-  Duration max_delay{};
-  for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
-    FakeCluster cluster;
-    cluster.connect_phone();
-    cluster.run_for(5min);
-    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
-    FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
-    max_delay =
-        std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }));
-  }
-  EXPECT_LT(max_delay, 105s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 95s), "max_delay");
-}
-
 }  // namespace
 }  // namespace sigedge::client

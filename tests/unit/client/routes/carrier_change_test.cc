@@ -20,6 +20,38 @@ TEST(CarrierChangeTest, FallsBackToTcpThatNeedsTwoSecondsForAReply) {
   }
 }
 
+// Runs until a waiting message has moved the flow to TCP, on which it then gets no reply.
+void move_to_unusable_tcp(FakeCluster& cluster) {
+  cluster.submit_message(500);
+  ASSERT_LT(cluster.run_until([&] { return cluster.get_status().transport == Transport::kTcp; }),
+            5s);
+  cluster.has_tcp = false;
+  cluster.notify_stream_loss(cluster.proxies[0]);
+}
+
+TEST(CarrierChangeTest, LateReplyOnUdpRevertsTheMoveToTcp) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.queue_delay = 4s;
+  cluster.added_tcp_delay = -4s;
+  move_to_unusable_tcp(cluster);
+  cluster.max_uplink_size = 0;
+  EXPECT_LT(cluster.run_until([&] { return cluster.get_status().transport == Transport::kUdp; }),
+            4s);
+}
+
+TEST(CarrierChangeTest, RefusedConnectionRevertsTheMoveToTcp) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.max_uplink_size = 0;
+  move_to_unusable_tcp(cluster);
+  cluster.send_unprompted(cluster.proxies[0], {OverloadFrame{}});
+  cluster.run_for(FakeCluster::kRtt);
+  EXPECT_EQ(cluster.get_status().transport, Transport::kUdp);
+}
+
 TEST(CarrierChangeTest, ChangesTransportAndIpVersionTogetherOnANewNetwork) {
   for (const bool is_primary_running : {true, false}) {
     FakeCluster cluster;
