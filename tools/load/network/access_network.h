@@ -62,7 +62,7 @@ class AccessNetwork {
   [[nodiscard]] IpAddress get_ip(std::size_t socket_index) const {
     return sockets_[socket_index]->ip;
   }
-  [[nodiscard]] const FallbackStreams& get_streams() const { return streams_; }
+  [[nodiscard]] FallbackStreams& get_streams() { return streams_; }
   // With segmentation offload this is an upper bound, because the kernel counts packets.
   [[nodiscard]] std::uint64_t read_overflow_count() const;
 

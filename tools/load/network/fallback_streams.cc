@@ -41,6 +41,18 @@ void FallbackStreams::send_datagram(const Transit& transit) {
   stream.connection->write(frame_datagram(transit.datagram, buffer));
 }
 
+void FallbackStreams::record_offline_attempt(const Transit& transit, MonotonicTime now) {
+  while (!offline_attempt_deadlines_.empty() && offline_attempt_deadlines_.front().first <= now) {
+    offline_attempts_.erase(offline_attempt_deadlines_.front().second);
+    offline_attempt_deadlines_.pop_front();
+  }
+  const StreamKey key{get_random_bits(decode_datagram_header(transit.datagram)->flow_id),
+                      transit.proxy_index};
+  if (streams_.contains(key) || !offline_attempts_.insert(key).second) return;
+  offline_attempt_deadlines_.emplace_back(now + client::kStreamStallTimeout, key);
+  state_.record_packets(transit.phone_index, now, {.control_count = 1});
+}
+
 bool FallbackStreams::is_established(const FlowId& flow_id, std::uint16_t proxy_index) const {
   const auto entry = streams_.find(StreamKey{get_random_bits(flow_id), proxy_index});
   return entry != streams_.end() && !entry->second.attempt;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <list>
 
 #include "load/generator/lane_state.h"
@@ -28,6 +30,9 @@ class FallbackStreams {
 
   // Uses or opens the connection for the datagram's flow and proxy.
   void send_datagram(const Transit& transit);
+  // For a datagram of an offline phone: counts the attempt to open that connection, if it needs
+  // one.
+  void record_offline_attempt(const Transit& transit, MonotonicTime now);
   // Returns whether that connection has received data. Until then, its datagrams are no packets.
   [[nodiscard]] bool is_established(const FlowId& flow_id, std::uint16_t proxy_index) const;
 
@@ -55,6 +60,9 @@ class FallbackStreams {
   absl::node_hash_map<StreamKey, Stream> streams_;
   const std::size_t max_attempt_count_;
   std::list<StreamKey> attempts_;  // Oldest first.
+  // Offline phones' attempts have no socket, and end after client::kStreamStallTimeout.
+  absl::flat_hash_set<StreamKey> offline_attempts_;
+  std::deque<std::pair<MonotonicTime, StreamKey>> offline_attempt_deadlines_;
 };
 
 }  // namespace sigedge::load

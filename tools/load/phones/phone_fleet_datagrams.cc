@@ -35,6 +35,7 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
   if (is_offline(now_, current_index_)) {
     const Transit transit{
         .proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};
+    if (transport != Transport::kUdp) network_.get_streams().record_offline_attempt(transit, now_);
     trace_transmission(now_, transit);
     return record_loss(now_, transit);
   }
