@@ -16,6 +16,12 @@ DatagramHeader ValueGenerator::learn_from_datagram(ByteView datagram) {
   DatagramHeader header = decode_datagram_header(datagram).value();
   PlaintextBuffer buffer;
   std::optional<ByteView> plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
+  if (!plaintext && header.direction == Direction::kUplink) {
+    // After a floor near 2^32, a resumed flow's sequence number carries into its client epoch.
+    header.client_epoch =
+        ClientEpoch{static_cast<std::uint64_t>(header.client_epoch) - (1ULL << 32)};
+    plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
+  }
   for (std::uint64_t number = 1; !plaintext && number < kClientEpochCount; ++number) {
     header.client_epoch = ClientEpoch{number};
     plaintext = open_datagram(derive_datagram_key(header), datagram, buffer);
