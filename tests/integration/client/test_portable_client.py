@@ -99,10 +99,16 @@ def test_call_survives_the_loss_of_both_its_proxies(
         assert "WARNING" not in bridge.read_log()  # From -Xcheck:jni.
 
 
+@pytest.mark.parametrize("platform", [
+    *PLATFORMS[:-1],
+    pytest.param("windows", marks=[
+        pytest.mark.slow,
+        pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Windows cannot set TCP_MAXSEG"),
+    ]),
+])
 @run_in_network_namespace
-def test_large_request_crosses_a_path_that_drops_large_packets(
-    start_cluster, ports, bridge_command
-):
+def test_large_request_crosses_a_path_that_drops_large_packets(start_cluster, ports, platform):
+    bridge_command = get_bridge_command(platform)
     cluster = start_cluster(core_transport="tcp")
     configure_network("ip link set lo gso_max_segs 1")
     drop_packets(*(
