@@ -60,9 +60,15 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     if (carrier_.record_mtu_reply()) revalidate_paths(&route);
   }
   const MonotonicTime idle_since = std::exchange(idle_since_, now);
+  const bool was_silent = search_.is_silent();
   if (std::ranges::none_of(frames, is_reply) || !record_reply(now, route, carrier)) return false;
 
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
+  // The search that has just ended would have repeated the round's request for a plan.
+  if (was_silent && reply == nullptr && needs_plan_ && has_capacity_ && is_idle() &&
+      path.attempt_count < 2 && count_intact_routes() < required_count_) {
+    path.request_keepalive(Priority::kNeeded);
+  }
   const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
   if (is_unavailable || reply != nullptr || find_frame<AckFrame>(frames) != nullptr) {
     const bool was_unavailable = std::exchange(path.is_unavailable, is_unavailable);

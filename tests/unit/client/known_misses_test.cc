@@ -40,5 +40,25 @@ TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(keepalive_gap, kFilterTimeout), "keepalive_gap");
 }
 
+// Expected to fail: a third route gets one keepalive in each round that admits it.
+TEST_F(ClientKnownMissTest, OpensItsThirdRouteWithinFiveIntervalsDespiteTwoLostKeepalives) {
+  for (const int index : {1, 2}) lose_proxy(proxies[index]);
+  run_for(5min);
+  run_until_next_round();
+  run_for(5s);
+  for (const int index : {1, 2}) restart_proxy(proxies[index]);
+  const ClusterTime return_time = get_cluster_time();
+  // The first round opens the second route, and no two successive ones refuse the third.
+  for (int round = 0; round < 6 && !can_reach_phone(proxies[2]); ++round) {
+    admitted_route_count = 2 + round % 2;
+    proxies[2].is_running = round != 1 && round != 3;
+    run_until_next_round();
+    run_for(2s);
+  }
+  ASSERT_TRUE(can_reach_phone(proxies[2]));
+  const Duration delay = get_cluster_time() - return_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 150s), "delay");
+}
+
 }  // namespace
 }  // namespace sigedge::client

@@ -148,6 +148,25 @@ TEST_F(RoutePlanTest, ReplacesAnUnreachableSecondRouteWithinOneRound) {
   }
 }
 
+TEST_F(RoutePlanTest, AsksAgainForALostPlanAfterAnAcknowledgementOnItsOnlyRoute) {
+  for (const Duration delay : {1s, 2s, 3s}) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    for (const int index : {0, 1}) lose_proxy(cluster.proxies[index]);
+    cluster.run_for(5min);
+    cluster.run_until_next_round();
+    cluster.run_for(5s);
+    for (const int index : {0, 1}) restart_proxy(cluster.proxies[index]);
+    const std::size_t max_size = std::exchange(cluster.max_downlink_size, 0);
+    cluster.run_until_next_round();
+    cluster.run_for(delay);
+    cluster.max_downlink_size = max_size;
+    cluster.send_unprompted(cluster.proxies[2], {AckFrame{}});
+    EXPECT_LT(cluster.run_until([&] { return cluster.get_status().answering_route_count > 1; }),
+              2s);
+  }
+}
+
 TEST_F(RoutePlanTest, RoundWithTwoRoutesHasOneReplyWithoutCapacity) {
   admitted_route_count = 2;
   has_capacity = false;
