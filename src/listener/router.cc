@@ -276,7 +276,7 @@ sip::Decision Router::route_uplink(ConnectionId connection, Client& client,
   if (!selected) return refuse_message(proxied, selected.error());
   const Attachment& attachment = **selected;
 
-  if (entries.has_lost_state) sip::add_identity_privacy(proxied.get_editor());
+  if (entries.has_lost_state) sip::add_presumed_privacy(proxied.get_editor());
   sip::Decision decision = forward_uplink(client.info.credential, attachment.instance, proxied);
   if (!decision.is_forwarded()) return decision;
   Endpoint& endpoint = attach_endpoint(connection, client, attachment, is_register);

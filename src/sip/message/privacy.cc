@@ -50,4 +50,12 @@ void add_identity_privacy(MessageEditor& editor) {
   editor.prepend_header(HeaderType::kPrivacy, {values});
 }
 
+void add_presumed_privacy(MessageEditor& editor) {
+  add_identity_privacy(editor);
+  const Message& message = editor.get_message();
+  if (message.is_request() || is_privacy_requested(message)) return;
+  editor.insert_after(message.get_elements(HeaderType::kVia, 2).back(),
+                      {";", kPresumedPrivacyParameter});
+}
+
 }  // namespace sigedge::sip

@@ -15,6 +15,8 @@ namespace sigedge::sip {
 inline constexpr std::string_view kPublicParameter = "public";
 inline constexpr std::string_view kPublicDialogValue = "dialog";
 inline constexpr std::string_view kPrivateParameter = "private";
+// The phone's side adds it to that Via in a response, with add_presumed_privacy().
+inline constexpr std::string_view kPresumedPrivacyParameter = "presumed-privacy";
 
 // Returns whether the From of a request, or the To of a response, is an anonymous URI.
 bool has_anonymous_sender(const Message& message);
@@ -29,5 +31,9 @@ bool is_private_response(const Message& response);
 
 // Leaves the message with exactly one Privacy header, which lists "id".
 void add_identity_privacy(MessageEditor& editor);
+
+// Does the same for a message of a dialog that began in another process or connection, and may be
+// public. A response's second Via must be the gateway's.
+void add_presumed_privacy(MessageEditor& editor);
 
 }  // namespace sigedge::sip

@@ -89,9 +89,11 @@ PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   }
   const std::string_view route =
       parse_name_address(message.get_value(HeaderType::kRecordRoute)).uri;
-  if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message) ||
-      (is_own_uri(route) && names_other_process(*parse_uri(route)))) {
+  if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message)) {
     add_identity_privacy(proxied.get_editor());
+    conceal_record_route(proxied.get_editor());
+  } else if (is_own_uri(route) && names_other_process(*parse_uri(route))) {
+    add_presumed_privacy(proxied.get_editor());
     conceal_record_route(proxied.get_editor());
   }
   return {forward_uplink(phone, proxied), phone};

@@ -62,8 +62,10 @@ Bytes CallIsolator::isolate_message(ByteView content) {
 void CallIsolator::record_sent_message(const Message& message) {
   const bool is_initial_request =
       message.is_request() && message.method != "CANCEL" && get_to_tag(message).empty();
+  // The caller may have a public copy of an answer whose privacy is presumed, and use its tokens.
   const bool is_answer = message.cseq_method == "INVITE" && message.status_code / 100 == 2 &&
-                         find_request_scope(message);
+                         find_request_scope(message) &&
+                         !find_parameter(message.top_via.parameters, kPresumedPrivacyParameter);
   if (!message.is_valid() || (!is_initial_request && !is_answer)) return;
 
   const std::uint64_t key = hash_identifier(find_call_id(message.get_value(HeaderType::kCallId)));

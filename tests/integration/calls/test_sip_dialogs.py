@@ -18,10 +18,6 @@ from harness.sip_dialog import (
 from harness.sip_message import SipMessage
 from harness.sip_socket import SipSocket, complete_transaction
 
-UNKNOWN_PRIVACY = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the 180 may have requested privacy"
-)
-
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_module_cluster):
@@ -268,7 +264,7 @@ def test_subscription_gets_notifications_until_a_refresh_tells_it_to_restart(sta
         assert phone.receive_message(like=request).status_code == 481
 
 
-@pytest.mark.parametrize("is_ringing", [False, pytest.param(True, marks=UNKNOWN_PRIVACY)])
+@pytest.mark.parametrize("is_ringing", [False, True])
 def test_transfer_to_the_callees_address_names_its_dialog(start_phone, is_ringing):
     """An attended transfer of a call whose callee's agent has restarted."""
     caller, callee = start_phone(), start_phone()
@@ -282,5 +278,4 @@ def test_transfer_to_the_callees_address_names_its_dialog(start_phone, is_ringin
     to_tag, from_tag = (answer.get_value(name).partition("tag=")[2] for name in ("To", "From"))
     expected = f"{answer.get_value('Call-ID')};to-tag={to_tag};from-tag={from_tag}"
     transfer = caller.send_request("INVITE", callee.uri, [f"Replaces: {expected}"])
-    if (actual := callee.receive_request(transfer).get_value("Replaces")) != expected:
-        pytest.fail(f"Replaces is {actual!r}, expected {expected!r}")
+    assert callee.receive_request(transfer).get_value("Replaces") == expected

@@ -83,6 +83,26 @@ def test_privacy_of_a_provisional_response_survives_an_agent_restart(cluster, co
     assert forward_message(phone, core, invite.make_response(200)).get_values("Privacy") == ["id"]
 
 
+@pytest.mark.parametrize("is_private", [False, True])
+def test_answer_that_is_repeated_after_an_agent_restart_hides_only_a_private_call(
+    cluster, core, open_phone, is_private
+):
+    phone, binding = open_phone("agent")
+    invite = binding.make_request(core, "INVITE")
+    answer = forward_message(core, phone, invite).make_response(200, ["Privacy: id"] * is_private)
+    forward_message(phone, core, answer)
+    phone.close_connections()
+    cluster.get_nodes("agent")[-1].restart()
+    assert forward_message(phone, core, answer).get_values("Privacy") == ["id"]
+    bye = invite.replace_text("INVITE", "BYE").replace_text("z9hG4bK", "z9hG4bK2")
+    core.send_message(
+        bye.replace_text(f"To: {invite.get_value('To')}", f"To: {answer.get_value('To')}")
+    )
+    while not (received := phone.receive_message()).start_line.startswith("BYE "):
+        pass
+    assert (received.get_value("Call-ID") != invite.get_value("Call-ID")) == is_private
+
+
 @ALL_CLIENTS
 def test_privacy_holds_for_a_cancel_but_not_for_a_retry_after_433(core, open_phone, kind):
     phone, _ = open_phone(kind)

@@ -196,9 +196,7 @@ def test_certificate_client_keeps_its_path_at_another_listener(
             assert response.get_values("P-Asserted-Identity") == [f"<{client.uri}>"]
 
 
-@pytest.mark.parametrize("repeats_answer", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the repeated 200 makes the dialog private"
-))])
+@pytest.mark.parametrize("repeats_answer", [False, True])
 def test_callee_gets_the_bye_at_another_listener(cluster, core, make_client, repeats_answer):
     client = make_client().connect(cluster.listeners[0])
     binding = register_client(client, core)

@@ -4,8 +4,7 @@ import collections
 import dataclasses
 from collections.abc import Callable, Iterator
 
-from promise_audit import call_checks
-from promise_audit.call_checks import MAX_SEND_LAG_S
+from promise_audit.call_checks import MAX_SEND_LAG_S, check_parties
 from promise_audit.call_record import INITIAL_CSEQ, Transaction
 from promise_audit.checks import check_exits, overlaps_fault
 from promise_audit.client_calls import ClientCallRecord
@@ -17,7 +16,6 @@ from promise_audit.record import TIMESTAMP_ERROR_S
 ClientCallCheck = Callable[[ClientCallRecord], Iterator[str]]
 
 MAX_TRANSACTION_S = 10
-CALL_ID_PREFIX_SIZE = 16
 
 
 def list_covered_transactions(record: ClientCallRecord) -> list[Transaction]:
@@ -69,20 +67,6 @@ def check_executions(record: ClientCallRecord) -> Iterator[str]:
             yield f"{entry} was executed {counts[key]} times"
         elif entry.reason not in UNCERTAIN_REASONS and counts[key]:
             yield f"{entry} was executed"
-
-
-def check_parties(record: ClientCallRecord) -> Iterator[str]:
-    """A known issue prefixes the Call-ID if a callee has repeated its 200 on a new connection."""
-    covered = set(list_covered_transactions(record))
-    unacknowledged_ids = {
-        entry.call_id for entry in record.transactions
-        if entry.cseq == "1 ACK" and entry.status_code is None and entry not in covered
-    }
-    executions = [
-        entry for entry in record.executions
-        if entry.call_id[CALL_ID_PREFIX_SIZE:] not in unacknowledged_ids
-    ]
-    return call_checks.check_parties(dataclasses.replace(record, executions=executions))
 
 
 def count_call_observations(record: ClientCallRecord) -> list[tuple[str, int, int]]:
