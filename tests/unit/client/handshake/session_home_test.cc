@@ -76,8 +76,12 @@ class SessionHomeTest : public testing::Test {
       flow_id_ = previous_id;
       return;
     }
-    receive_frames({KeepaliveReplyFrame{static_cast<std::uint32_t>(now_.time_since_epoch() / 1ms),
-                                        time, true}});
+    receive_frames({make_keepalive_reply()});
+  }
+
+  [[nodiscard]] KeepaliveReplyFrame make_keepalive_reply() const {
+    const Duration time = now_.time_since_epoch();
+    return {static_cast<std::uint32_t>(time / 1ms), ClusterTime(time), true};
   }
 
   void receive_frames(const FrameList& frames) {
@@ -113,7 +117,7 @@ class SessionHomeTest : public testing::Test {
     for (const MonotonicTime end = now_ + duration;
          now_ < end && (!stops_at_stream || streams_.empty());) {
       advance_time(10ms);
-      receive_frames({AckFrame{}, MtuProbeFrame{}});
+      receive_frames({make_keepalive_reply(), MtuProbeFrame{}});
     }
   }
 
