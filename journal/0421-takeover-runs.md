@@ -1,6 +1,6 @@
 # Takeover and worker runs with paced repair
 
-The machines have 32 AMD EPYC vCPUs. The **fast** VM is of family 26, and had up to 20% CPU steal in one run. The **slow** sandboxes are of family 25.
+The machines have 32 AMD EPYC vCPUs. The **fast** VM is of family 26, and had up to 20% CPU steal in one run. The **slow** VMs are of family 25.
 Binaries and the stores' files were in `tmpfs`, because the VM reclaims idle page cache. Delays are p99.9 in the worse direction. Few rows have three runs: one takes 3 to 10 minutes, mostly to connect.
 
 ## `takeover/kill.toml`, slow
