@@ -9,6 +9,8 @@ target_link_libraries(sigedge-simulator PRIVATE
   sigedge_checker sigedge_client sigedge_fault_model sigedge_gateway sigedge_proxy sigedge_store
   absl::flags_parse)
 
+add_test(NAME simulator_help COMMAND sigedge-simulator --help)
+set_tests_properties(simulator_help PROPERTIES PASS_REGULAR_EXPRESSION "The first seed")
 add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 500)
 # Abseil's hash order differs between processes, so this fails if any behaviour depends on it.
 add_test(NAME simulator_determinism

@@ -1,6 +1,8 @@
 #include <absl/flags/flag.h>
 #include <absl/flags/parse.h>
 #include <absl/flags/usage.h>
+#include <absl/flags/usage_config.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -71,6 +73,12 @@ int main(int argument_count, char** arguments) {
   constexpr const char* kUsage =
       "[--seed N] [--count N] [--profile NAME] [--strict NAME] [--trace]";
   absl::SetProgramUsageMessage(kUsage);
+  // By default, --help lists only the flags of a file that is named like the program.
+  absl::FlagsUsageConfig usage_config;
+  usage_config.contains_help_flags = [](absl::string_view path) {
+    return absl::EndsWith(path, "/main.cc");
+  };
+  absl::SetFlagsUsageConfig(usage_config);
   if (absl::ParseCommandLine(argument_count, arguments).size() != 1) {
     fmt::print(stderr, "usage: {} {}\n", arguments[0], kUsage);
     return 2;
