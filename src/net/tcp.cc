@@ -332,9 +332,13 @@ std::size_t TcpStream::read_peer_window_size() const {
 SegmentCounts TcpStream::read_segment_counts() const {
   constexpr std::uint32_t kMaxBaseRoundTripUs = 50'000;
   const tcp_info info = read_tcp_info(state_->socket);
-  return {info.tcpi_segs_in, info.tcpi_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack,
+  return {info.tcpi_segs_in,
+          info.tcpi_segs_out,
+          info.tcpi_total_retrans + info.tcpi_rcv_ooopack,
           1us * (info.tcpi_rtt - std::min({info.tcpi_rtt, info.tcpi_min_rtt, kMaxBaseRoundTripUs})),
-          info.tcpi_rcv_ooopack};
+          info.tcpi_rcv_ooopack,
+          info.tcpi_data_segs_in,
+          info.tcpi_snd_mss};
 }
 
 bool TcpStream::is_retransmitting() const {

@@ -17,6 +17,8 @@ struct SegmentCounts {
   // connection may have opened through a queue.
   Duration queue_delay{};
   std::uint32_t out_of_order_count = 0;  // Of the received ones.
+  std::uint32_t data_count = 0;          // The received ones that had data.
+  std::uint32_t max_data_size = 0;       // Of one segment.
 };
 
 // Accepts connections. While the process has no free descriptor, they wait in the backlog.

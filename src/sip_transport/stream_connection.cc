@@ -100,10 +100,26 @@ Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
   return now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);
 }
 
+Duration StreamConnection::measure_peer_backlog(MonotonicTime now) {
+  constexpr std::size_t kMinSampleSize = 4096;
+  // TCP options shorten some segments, and a retransmitted one can arrive twice.
+  constexpr double kMinFullRatio = 0.9;
+  if (is_open_ && unsampled_size_ >= kMinSampleSize) {
+    const net::SegmentCounts counts = stream_->read_segment_counts();
+    const std::uint32_t segment_count =
+        counts.data_count - std::exchange(sampled_segment_count_, counts.data_count);
+    const bool are_full = static_cast<double>(std::exchange(unsampled_size_, 0)) >=
+                          kMinFullRatio * segment_count * counts.max_data_size;
+    if (peer_backlog_.record_segments(now, are_full)) write_bytes(to_byte_view("\r\n\r\n"));
+  }
+  return peer_backlog_.get_delay(now);
+}
+
 net::TcpStreamCallbacks StreamConnection::make_stream_callbacks() {
   return {.on_connect = [this] { start_handshake(net::TlsSide::kClient); },
           .on_data =
               [this](ByteView data) {
+                unsampled_size_ += data.size();
                 session_ ? handle_ciphertext(data) : handle_data(data);
                 return data.size();
               },
@@ -173,6 +189,7 @@ void StreamConnection::handle_data(ByteView data) {
       write_bytes(to_byte_view(sip::kCrlf));
     }
   }
+  if (framer_.take_pong()) peer_backlog_.record_pong(net::read_monotonic_time());
   if (framer_.has_failed()) {
     is_open_ = false;
     write_held_byte();
@@ -201,6 +218,8 @@ void StreamConnection::handle_close(const Error& reason) {
   handshake_timer_.cancel();
   framer_ = sip::StreamFramer();
   held_byte_.reset();
+  peer_backlog_ = {};
+  unsampled_size_ = sampled_segment_count_ = 0;
   acknowledged_offset_ = 0;
   close_timer_.cancel();
   reconnect_timer_.start_at(connect_started_at_ + kMinConnectInterval);

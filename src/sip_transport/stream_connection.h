@@ -8,6 +8,7 @@
 #include "net/tcp.h"
 #include "net/tls_session.h"
 #include "sip/message/stream_framer.h"
+#include "sip_transport/peer_backlog_meter.h"
 
 namespace sigedge::sip_transport {
 
@@ -71,12 +72,16 @@ class StreamConnection {
   void fail_unsent_messages();
   // Discards unread input and unacknowledged output. Calls on_close if the connection was open.
   void reset_connection(const Error& reason);
+  [[nodiscard]] const SocketAddress& get_remote_address() const { return remote_address_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Returns whether the connection is open, and not in TCP's backoff after an outage. A message
   // that is written during the backoff waits for its end, even if the network works again.
   [[nodiscard]] bool is_usable(MonotonicTime now) const;
   // Returns how long the connection has waited for any acknowledgement.
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
+  // Returns how long messages wait in the peer's send queue. Call it every 100 ms. It may send a
+  // ping.
+  [[nodiscard]] Duration measure_peer_backlog(MonotonicTime now);
 
  private:
   struct UnacknowledgedMessage {
@@ -124,6 +129,10 @@ class StreamConnection {
   bool has_failed_to_connect_ = false;  // Since it was last open.
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;
+
+  PeerBacklogMeter peer_backlog_;
+  std::size_t unsampled_size_ = 0;  // Received since `sampled_segment_count_` was read.
+  std::uint32_t sampled_segment_count_ = 0;
 
   FairQueue<OutgoingMessage> unsent_{kQueuedByteLimits};
   std::deque<UnacknowledgedMessage> unacknowledged_;

@@ -1,6 +1,7 @@
 #include "sip_transport/transport_layer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "service/log.h"
 #include "sip/message/stun.h"
@@ -120,6 +121,16 @@ std::uint32_t TransportLayer::count_lost_connections(const SocketAddress& remote
   const auto peer = maintained_peers_.find(remote_address);
   return peer == maintained_peers_.end() ? lost_on_demand_connection_count_
                                          : peer->second.lost_connection_count;
+}
+
+Duration TransportLayer::measure_peer_backlog(MonotonicTime now) {
+  std::map<IpAddress, Duration> delays;
+  visit_connections([&](StreamConnection& connection) {
+    if (!connection.is_open()) return;
+    Duration& delay = delays[connection.get_remote_address().ip];
+    delay = std::max(delay, connection.measure_peer_backlog(now));
+  });
+  return delays.empty() ? 0s : std::ranges::min(std::views::values(delays));
 }
 
 void TransportLayer::fail_unsent_messages(const SocketAddress& remote_address) {

@@ -47,6 +47,10 @@ class TransportLayer {
   // counts those that were opened on demand, to any address.
   [[nodiscard]] std::uint32_t count_lost_connections(const SocketAddress& remote_address) const;
 
+  // As in StreamConnection. Returns the delay that all peers' IP addresses have on some connection,
+  // because that of only a few is no sign of a full link here.
+  [[nodiscard]] Duration measure_peer_backlog(MonotonicTime now);
+
   // These two are as in StreamConnection, and must not be called from a callback. The first applies
   // to maintained connections, and the second to all that are stalled for `min_stall_duration`.
   void fail_unsent_messages(const SocketAddress& remote_address);

@@ -130,7 +130,7 @@ void GatewayWorker::handle_timeout(MonotonicTime now) {
 
 void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
   now_ = now;
-  requests_.set_link_delay(relay_.get_link_delay());
+  requests_.set_link_delay(std::max(relay_.get_link_delay(), core_send_delay_));
   requests_.finish_batch(now, has_unread_input);
   relay_.publish_overload(now, requests_.get_controller());
   cells_.finish_batch(now);

@@ -78,6 +78,9 @@ class GatewayWorker final : private RelayOutput,
   // Call it once for each CoreMessage with an ID.
   void complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome);
 
+  // How long the core's messages wait for this worker's link, in the core's own sockets.
+  void set_core_send_delay(Duration delay) { core_send_delay_ = delay; }
+
   void handle_timeout(MonotonicTime now);
   // Sends the acknowledgements and downlink messages that the preceding calls have queued.
   // `has_unread_input` says that the batch has not emptied every socket.
@@ -222,6 +225,7 @@ class GatewayWorker final : private RelayOutput,
   DeferredCancels deferred_cancels_;
   PushedCalls pushed_calls_;
   UnaddressedRequests unaddressed_requests_;
+  Duration core_send_delay_{};
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
   DeliveryId last_delivery_id_ = 0;

@@ -258,7 +258,12 @@ void WorkerRuntime::finish_batch() {
 }
 
 void WorkerRuntime::handle_timeout() {
-  worker_.handle_timeout(prepare_worker_call());
+  const MonotonicTime now = prepare_worker_call();
+  worker_.handle_timeout(now);
+  if (now >= next_backlog_sample_at_) {
+    next_backlog_sample_at_ = now + timing::kPingInterval;
+    worker_.set_core_send_delay(transport_.measure_peer_backlog(now));
+  }
   loop_.set_batch_interval(std::max(context_.config.batch_interval,
                                     context_.trunk_hubs->get_hub(0).get_batch_interval()));
   connection_count_.set_value(transport_.count_open_maintained_connections());

@@ -110,6 +110,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   sip_transport::TransportLayer transport_;
   std::shared_ptr<HepExporter> hep_exporter_;  // Null if export is off.
   WorkerStatus status_;
+  MonotonicTime next_backlog_sample_at_;
   service::Gauge& connection_count_;
   net::DeferredTask batch_task_{loop_, [this] { finish_batch(); }};
   net::Timer timer_{loop_, [this] { handle_timeout(); }};

@@ -71,6 +71,7 @@ bool StreamFramer::skip_to_message() {
     // Phones also send spaces and zero bytes as keepalives.
     if (character != '\0' && !absl::ascii_isspace(character)) break;
     ++read_offset_;
+    has_pong_ |= character == '\n';
     if (character == '\n' && ++empty_line_count_ % 2 == 0) return true;
   }
   return false;

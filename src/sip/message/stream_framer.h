@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "protocol/limits.h"
 
@@ -43,6 +44,8 @@ class StreamFramer {
   // kUnframed, or a message over kMaxHeaderSectionSize or kMaxSkippedBodySize.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] std::size_t get_unread_size() const { return buffer_.size() - read_offset_; }
+  // Returns whether an empty line has come between messages since the previous call.
+  [[nodiscard]] bool take_pong() { return std::exchange(has_pong_, false); }
   // Frees the buffer unless it has a partial message. Invalidates the text of earlier frames.
   void release_empty_buffer();
 
@@ -69,6 +72,7 @@ class StreamFramer {
   std::size_t discard_size_ = 0;  // What remains of an oversized message's body.
   std::size_t empty_line_count_ = 0;
   ScanState scan_;
+  bool has_pong_ = false;
   bool has_failed_ = false;
 };
 

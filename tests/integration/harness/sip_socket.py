@@ -154,10 +154,10 @@ class SipSocket:
             data = b""
         if not data:
             self._connections.pop(address).close()
-        buffer = self._stream_buffers[address] + data
+        buffer = (self._stream_buffers[address] + data).lstrip(b"\r\n")  # RFC 3261 section 7.5
         while b"\r\n\r\n" in buffer and (size := SipMessage(buffer).declared_size) <= len(buffer):
             self._handle_message(SipMessage(buffer[:size]), Peer(address, "tcp"))
-            buffer = buffer[size:]
+            buffer = buffer[size:].lstrip(b"\r\n")
         self._stream_buffers[address] = buffer
 
 

@@ -65,13 +65,13 @@ class CoreConnection:
         buffer = b""
         try:
             while data := await asyncio.get_running_loop().sock_recv(self._stream, 16384):
-                buffer += data
+                buffer = (buffer + data).lstrip(b"\r\n")  # RFC 3261 section 7.5
                 while (header_size := buffer.find(b"\r\n\r\n") + 4) >= 4:
                     size = header_size + int(get_header(buffer[:header_size], "Content-Length"))
                     if size > len(buffer):
                         break
                     handle_message(buffer[:size], self)
-                    buffer = buffer[size:]
+                    buffer = buffer[size:].lstrip(b"\r\n")
                     await asyncio.sleep(0)  # Otherwise, a burst delays the scheduled sends.
         except ConnectionError:
             return

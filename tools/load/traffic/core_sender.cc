@@ -243,7 +243,8 @@ void CoreSender::open_connection(Connection& connection) {
       net::TcpStreamCallbacks{
           .on_connect = handle_connect,
           .on_data = make_sip_reader(
-              std::bind_front(&CoreSender::handle_response, this, std::cref(connection))),
+              std::bind_front(&CoreSender::handle_response, this, std::cref(connection)),
+              [&connection] { connection.stream->write(to_byte_view(sip::kCrlf)); }),
           .on_close = [this, &connection](const Error&) { close_connection(connection); }},
       make_core_stream_options(state_.context.shard.get_core_address().ip));
 }

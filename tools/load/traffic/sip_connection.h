@@ -6,9 +6,9 @@
 namespace sigedge::load {
 
 // Returns a TcpStreamCallbacks::on_data that invokes `on_message` for each SIP message, including a
-// malformed one. `on_message` must not destroy the stream.
+// malformed one, and `on_ping` if it is set. Neither may destroy the stream.
 std::function<std::size_t(ByteView)> make_sip_reader(
-    std::function<void(const sip::Message&)> on_message);
+    std::function<void(const sip::Message&)> on_message, net::Task on_ping = {});
 
 // The options of the simulated core's outgoing connections.
 net::TcpStreamOptions make_core_stream_options(const IpAddress& core_ip);
