@@ -16,8 +16,11 @@ constexpr double kMaxMessagesPerCall = 30;
 constexpr double kInitialUtilization = 0.9;
 constexpr double kUtilizationIncreasePerS = 0.02;
 constexpr double kMinCallUtilization = 0.1;
-// A worker that is busy for a smaller part of the predicted time has become faster.
+// A worker that is busy for a smaller part of the predicted time has become faster. A CPU quota
+// stops it only near its capacity, and also between batches.
 constexpr double kMinBusyRatio = 0.35;
+constexpr double kMinMeasuredUtilization = 0.7;
+constexpr Duration kMinPause = 6ms;
 constexpr Duration kHoldTime = 1s;
 constexpr Duration kMaxBurst = 400ms;
 
@@ -39,7 +42,8 @@ Duration CallPacer::update_delay(const Batch& batch) {
   call_message_count_ *= slow_decay;
   recent_message_count_ *= fast_decay;
   recent_other_count_ *= fast_decay;
-  recent_busy_time_s_ = (recent_busy_time_s_ + Seconds(batch.busy_time).count()) * fast_decay;
+  const Seconds busy_time = batch.elapsed >= kMinPause ? batch.elapsed : batch.busy_time;
+  recent_busy_time_s_ = (recent_busy_time_s_ + busy_time.count()) * fast_decay;
 
   target_utilization_ = batch.is_overloaded
                             ? kInitialUtilization
@@ -53,8 +57,9 @@ Duration CallPacer::update_delay(const Batch& batch) {
       batch.capacity_per_s / messages_per_call;
 
   const Seconds delay = std::max(Seconds(queued_call_count_ / calls_per_s) - elapsed, Seconds(0));
-  const bool is_faster =
-      recent_busy_time_s_ < kMinBusyRatio * recent_message_count_ / batch.capacity_per_s;
+  const double predicted_time_s = recent_message_count_ / batch.capacity_per_s;
+  const bool is_faster = predicted_time_s > kMinMeasuredUtilization * kRateTimeConstant.count() &&
+                         recent_busy_time_s_ < kMinBusyRatio * predicted_time_s;
   const bool is_needed = batch.is_overloaded || (delay > kMaxBurst / 2 && !is_faster);
   time_left_ = is_needed ? kHoldTime : std::max(time_left_ - batch.elapsed, 0us);
   if (time_left_ == 0us) {
