@@ -110,13 +110,15 @@ def test_requests_of_a_call_share_a_connection_to_the_core(start_cluster):
 @pytest.mark.parametrize("kind", ["agent", "library", "python"])
 def test_full_table_refuses_new_requests_and_still_absorbs_copies(core, open_phone, kind):
     phone, binding = open_phone(kind, core)
+    # Waiting for the core's delayed TCP acknowledgements would outlast the table's records.
+    send_response = phone.submit_message if kind == "python" else phone.send_message
     # The responses to the last batch take the table beyond its 64 MiB.
     for _ in range(6):
         requests = [binding.make_request(core) for _ in range(200)]
         for request in requests:
             core.send_message(request)
         for request in [phone.receive_message() for _ in requests]:
-            phone.send_message(request.make_response(body=bytes(60_000)))
+            send_response(request.make_response(body=bytes(60_000)))
             assert core.receive_message(like=request).status_code == 200
     for request, status_code in [(requests[-1], 200), (binding.make_request(core), 480)]:
         core.send_message(request)

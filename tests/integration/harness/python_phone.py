@@ -80,6 +80,10 @@ class PythonPhone:
     def send_message(self, message: SipMessage, peer: Peer | None = None) -> None:
         self.run_coroutine(self.client.send_message(message.data))
 
+    def submit_message(self, message: SipMessage) -> None:
+        """Like send_message(), but without waiting for the acknowledgement."""
+        asyncio.run_coroutine_threadsafe(self.client.send_message(message.data), self.loop)
+
     def receive_message(self, like: SipMessage | None = None) -> SipMessage:
         """Unlike SipSocket, this skips no message, so a duplicate delivery fails the test."""
         message = SipMessage(self.run_coroutine(self.client.receive_message()))
