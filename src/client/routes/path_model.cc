@@ -272,19 +272,14 @@ bool PathModel::record_reply(MonotonicTime now, Route& route, Carrier carrier) {
   }
   if (carrier != get_carrier()) return false;
   // Timeouts during a silence are no evidence against a proxy. A round that has waited for its end
-  // refreshes the required routes' NAT mappings. A repair does that for the rest, given capacity.
+  // refreshes the NAT mappings, and otherwise a repair does.
   if (const PathSearch search = std::exchange(search_, {}); search.is_silent()) {
     const bool is_idle = search.has_round() && !search.is_urgent();
     const bool skips_round = is_idle && round_deadline_ - now <= get_round_period() / 2;
-    int keepalive_count = 1;
     for (Route& other : routes_) {
       Path& path = other.path;
       if (path.due == Priority::kPeriodic && skips_round) path.due = Priority::kNone;
-      if (path.due == Priority::kPeriodic && is_idle && &other != &route &&
-          ++keepalive_count > required_count_) {
-        path.due = Priority::kNone;
-        path.is_stale = true;
-      }
+      path.is_stale |= path.due == Priority::kPeriodic && is_idle;
       if (!other.is_planned) continue;
       path.timeout_count = std::min<std::uint8_t>(path.timeout_count, is_idle ? 0 : 1);
       path.is_stale |= std::exchange(path.miss_count, 0) != 0 && !search.has_round();
@@ -520,8 +515,12 @@ void PathModel::serve_route(PathContext& context, Route& route) {
       (search_.has_round() || std::ranges::any_of(routes_, &Path::is_probing, &Route::path))) {
     return;
   }
+  // A fleet returns from an outage at once, so a third route's refresh waits for capacity.
+  if (is_periodic && path.is_stale && !has_capacity_ && count_intact_routes() >= required_count_)
+    path.due = Priority::kNone;
   if (!context.try_spend(path.due)) return;
   path.due = Priority::kNone;
+  path.is_stale &= !is_periodic;
   PathOutput::Keepalive keepalive{get_carrier()};
   if (path.state == State::kOpen && is_periodic) {
     keepalive.traffic_class = TrafficClass::kKeepalive;
