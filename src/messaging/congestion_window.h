@@ -27,6 +27,15 @@ class CongestionWindow {
   void add_fragments(std::size_t count) { flight_size_ += count; }
   void remove_fragments(std::size_t count) { flight_size_ -= count; }
 
+  // Retransmissions that the peer never acknowledges must not stop the acknowledgements by which
+  // the window grows, so beside them first transmissions may exceed it by kMinSize fragments.
+  [[nodiscard]] bool try_use_reserve(std::size_t count) {
+    if (reserved_count_ >= kMinSize) return false;
+    reserved_count_ += count;
+    return true;
+  }
+  void release_reserve(std::size_t count) { reserved_count_ -= count; }
+
   // Precedes remove_fragments() for that message.
   void record_ack(MonotonicTime now, const Ack& ack) {
     update_base_rtt(now, ack);
@@ -66,6 +75,7 @@ class CongestionWindow {
 
   std::size_t size_ = kInitialSize;
   std::size_t flight_size_ = 0;
+  std::size_t reserved_count_ = 0;  // Of flight_size_.
   Duration min_rtt_ = Duration::max();
   Duration base_rtt_ = Duration::max();  // Without this sender's queue.
   MonotonicTime queued_since_ = kNoDeadline;

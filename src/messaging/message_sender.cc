@@ -396,7 +396,12 @@ bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage
 
 bool MessageSender::try_enter_window(MonotonicTime now, PendingMessage& message) {
   PeerMessages& peer = *message.peer_messages;
-  if (message.window_state == WindowState::kOutside && !peer.window.is_full()) {
+  if (message.window_state == WindowState::kOutside && peer.window.is_full() &&
+      !message.first_sent_at && peer.timed_out_count != 0) {
+    message.uses_window_reserve = peer.window.try_use_reserve(count_fragments(message.content));
+  }
+  if (message.window_state == WindowState::kOutside &&
+      (!peer.window.is_full() || message.uses_window_reserve)) {
     peer.window.add_fragments(count_fragments(message.content));
   } else if (message.window_state <= WindowState::kWaiting) {
     peer.waiting_times.try_emplace({message.priority, message.expires_at, message.number}, now);
@@ -416,6 +421,8 @@ void MessageSender::leave_window(PendingMessage& message) {
   } else if (message.window_state != WindowState::kOutside) {
     peer.window.remove_fragments(count_fragments(message.content));
   }
+  if (std::exchange(message.uses_window_reserve, false))
+    peer.window.release_reserve(count_fragments(message.content));
   message.window_state = WindowState::kOutside;
   while (!peer.waiting_times.empty() && !peer.window.is_full()) {
     const auto entry = peer.waiting_times.extract(peer.waiting_times.begin());

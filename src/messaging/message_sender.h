@@ -206,6 +206,7 @@ class MessageSender {
     WindowState window_state = WindowState::kOutside;
     MessagePriority priority{};
     bool has_waited = false;
+    bool uses_window_reserve = false;
     bool is_refused = false;  // It is sent no more.
     bool awaits_flow = false;
     bool awaits_predecessor = false;

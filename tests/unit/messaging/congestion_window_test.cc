@@ -12,6 +12,7 @@ namespace {
 
 constexpr EndpointId kWindowPeer{{1}};
 constexpr std::size_t kPacketOverhead = 100;
+constexpr std::size_t kUndeliverableSize = 777;
 constexpr ReceiverLimits kReceiverLimits{1'000'000, 1 << 30, 1 << 30};
 
 class CongestionWindowTest : public testing::Test, public SenderLink {
@@ -26,6 +27,7 @@ class CongestionWindowTest : public testing::Test, public SenderLink {
     const auto& fragment = std::get<FragmentFrame>(frame);
     std::erase_if(departures_, [&](MonotonicTime time) { return time <= now_; });
     if (departures_.size() >= queue_capacity_ || loss_(generator_)) return;
+    if (fragment.content.size() == kUndeliverableSize) return;
     const auto bit_count =
         static_cast<std::int64_t>(8 * (fragment.content.size() + kPacketOverhead));
     departures_.push_back((departures_.empty() ? now_ : departures_.back()) +
@@ -118,6 +120,18 @@ TEST_F(CongestionWindowTest, MessageWithEarlierDeadlinePassesTheBacklog) {
   const std::uint64_t number = send_message(1400, {.timeout = 6s});
   advance_time(500ms);
   EXPECT_TRUE(delays_.contains(number));
+}
+
+TEST_F(CongestionWindowTest, UndeliverableMessagesDelayNoOtherAfterALateAcknowledgement) {
+  rtt_ = 250ms;
+  std::vector<std::uint64_t> numbers;
+  for (int step = 0; step < 200; ++step, advance_time(200ms)) {
+    send_message(kUndeliverableSize);
+    rtt_ = step % 50 == 49 ? 450ms : 250ms;
+    if (step % 5 == 4) numbers.push_back(send_message(1500));
+  }
+  advance_time(timing::kSendTimeout);
+  for (const std::uint64_t number : numbers) EXPECT_LT(delays_.at(number), 1s) << number;
 }
 
 TEST_F(CongestionWindowTest, PbxOnFastLinkNeverWaits) {
