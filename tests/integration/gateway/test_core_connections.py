@@ -114,6 +114,27 @@ def test_resumed_gateway_discards_the_requests_of_a_long_pause(
         complete_transaction(core, phone, binding.make_request(core))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the earlier process knew the request"
+)
+def test_restarted_agent_gets_no_answered_request_from_a_resumed_gateway(start_cluster, ports):
+    cluster = start_cluster(proxies=1, gateways=2)
+    agent, (gateway, paused_gateway) = cluster.start_agent(), cluster.gateways
+    with (
+        SipSocket(cluster.core_address, Peer(gateway.address)) as core,
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
+    ):
+        request = register_phone(phone, core).make_request(core)
+        paused_gateway.pause()
+        core.send_message(request, Peer(paused_gateway.address))
+        complete_transaction(core, phone, request)
+        agent.restart()
+        complete_transaction(phone, core, phone.make_request())
+        paused_gateway.resume()
+        with pytest.raises(TimeoutError):
+            phone.receive_message(like=request, timeout_s=5)
+
+
 def test_resumed_agent_serves_a_connection_that_waited_to_be_accepted(cluster, ports):
     agent = cluster.start_agent()
     with (

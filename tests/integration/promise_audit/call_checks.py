@@ -138,11 +138,15 @@ def check_executions(record: CallRecord) -> Iterator[str]:
 
 def check_parties(record: CallRecord) -> Iterator[str]:
     """A call reaches only its callee, with its caller's identity. The carrier asserts none."""
-    parties = {call.call_id: (call.caller, call.callee) for call in record.calls}
+    calls = {call.call_id: call for call in record.calls}
     for entry in record.executions:
-        expected = parties[entry.call_id]
+        if not (call := calls.get(entry.call_id)):
+            yield f"{entry} belongs to no call"
+            continue
+        expected = call.caller, call.callee
+        unnamed_caller = call.caller if call.private_party == call.caller else CARRIER_URI
         is_misrouted = entry.cseq == INITIAL_CSEQ and (
-            (entry.asserted_identity or CARRIER_URI, entry.receiver) != expected
+            (entry.asserted_identity or unnamed_caller, entry.receiver) != expected
         )
         if is_misrouted or entry.receiver not in expected:
             yield f"{entry} belongs to a call of {expected}"

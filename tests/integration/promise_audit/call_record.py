@@ -30,6 +30,7 @@ class Call(NamedTuple):
     ring_s: float
     talk_s: float
     lag_s: float  # Of `start_time` behind the schedule.
+    private_party: str = ""  # The caller or the callee, if it requests privacy.
 
 
 class Transaction(NamedTuple):
@@ -52,6 +53,15 @@ class Execution(NamedTuple):
     asserted_identity: str
 
 
+class PrivateMessage(NamedTuple):
+    """One that the other party has received from a call's private party."""
+
+    call_id: str
+    cseq: str
+    time: float
+    asserted_identity: str
+
+
 class Ringing(NamedTuple):
     call_id: str
     start_time: float
@@ -63,6 +73,7 @@ class CallRecord(FaultRecord):
     calls: list[Call] = field(default_factory=list)
     transactions: list[Transaction] = field(default_factory=list)
     executions: list[Execution] = field(default_factory=list)
+    private_messages: list[PrivateMessage] = field(default_factory=list)
     ringings: list[Ringing] = field(default_factory=list)
     ringing_end_times: dict[str, float] = field(default_factory=dict)  # By Call-ID.
     extra_handshake_count: int = 0

@@ -76,13 +76,14 @@ class CallTraffic:
             self.start_call(caller, callee, outcome, start_time)
 
     def start_call(
-        self, caller: UserAgent, callee: UserAgent, outcome: Outcome, scheduled_time: float
+        self, caller: UserAgent, callee: UserAgent, outcome: Outcome, scheduled_time: float,
+        private_party: str = "",
     ) -> None:
         number = len(self._calls)
         call = Call(
             f"call-{number}", time.monotonic(), caller.uri, callee.uri, outcome,
             self._random.uniform(*RING_RANGE_S), self._random.uniform(*TALK_RANGE_S),
-            lag_s=time.monotonic() - scheduled_time,
+            lag_s=time.monotonic() - scheduled_time, private_party=private_party,
         )
         self._calls[call.call_id] = call
         self._record.calls.append(call)

@@ -1,4 +1,4 @@
-"""Runs calls through Kamailio while clients resume or reconnect, and nodes fail at random."""
+"""Runs calls through Kamailio while clients restart, keys rotate, and nodes fail at random."""
 
 import asyncio
 import contextlib
@@ -19,8 +19,9 @@ from harness.token_issuer import TokenIssuer
 from promise_audit.call_record import CallRecord
 from promise_audit.call_traffic import CallTraffic, register_phone
 from promise_audit.client_devices import Device
-from promise_audit.client_record import ClientProcess, StateKind
+from promise_audit.client_record import ClientProcess, DeviceKind, StateKind
 from promise_audit.client_recorder import FAULT_PHASE_S, create_devices, start_client_cluster
+from promise_audit.client_replays import parse_saved_state
 from promise_audit.network_recorder import CALL_WEIGHTS
 from promise_audit.pushed_calls import PUSH_RELAY_SET, PushedCalls
 from promise_audit.random_faults import RandomFaults
@@ -31,6 +32,7 @@ from promise_audit.user_agent import UserAgent, wait_for_event
 
 CALLS_PER_S = 10
 LIFETIME_RANGE_S = (10, 50)
+PRIVATE_FRACTION = 0.3
 # Gateways and the core node probe each other.
 WARM_UP_S = 10
 
@@ -40,6 +42,7 @@ class ClientCallRecord(CallRecord):
     processes: list[ClientProcess] = field(default_factory=list)
     pushed_call_ids: list[str] = field(default_factory=list)
     softphone_call_count: int = 0
+    renewed_phones: list[str] = field(default_factory=list)
 
 
 def record_client_calls(
@@ -52,7 +55,9 @@ def record_client_calls(
     devices = create_devices(cluster, ports, issuer, DOMAIN)
     record = ClientCallRecord()
     faults = RandomFaults(cluster, record, seed)
-    pushed_calls = PushedCalls(cluster, ports, issuer, record.pushed_call_ids, seed)
+    pushed_calls = PushedCalls(
+        cluster, ports, issuer, record.pushed_call_ids, record.processes, seed
+    )
     with run_core(cluster) as core, open_softphone_calls(cluster, ports) as softphone_calls:
         core.add_destinations({PUSH_RELAY_SET: pushed_calls.relay_address})
         try:
@@ -60,6 +65,10 @@ def record_client_calls(
                 cluster, devices, record, softphone_calls, pushed_calls, faults, seed
             ))
         finally:
+            record.renewed_phones = [
+                device.identity for device in devices
+                if len({parse_saved_state(state) for state in device.saved_states}) > 1
+            ]
             record.write_json(cluster.directory / "record.json")
     return record
 
@@ -91,10 +100,20 @@ async def _record_events(
             caller_task = calls.create_task(_place_calls(traffic, phones, random.Random(seed)))
             calls.create_task(pushed_calls.place_calls(traffic, record, caller_task.done))
             calls.create_task(asyncio.to_thread(run_softphones))
+            calls.create_task(asyncio.to_thread(_rotate_credentials, cluster, faults))
             await asyncio.to_thread(faults.run_tolerated_faults, FAULT_PHASE_S, "listener:0")
             caller_task.cancel()
         for task in client_tasks:
             task.cancel()
+
+
+def _rotate_credentials(cluster: Cluster, faults: RandomFaults) -> None:
+    """Follow docs/credentials.md#rotation, as far as it promises no loss."""
+    for command in ("cert renew", "key add", "key activate 2", "key deprecate 1"):
+        time.sleep(MAX_DELAY_S)
+        cluster.run_admin_command(*command.split())
+        faults.reload_nodes("gateway", "listener", "store")
+        faults.reload_nodes("proxy")
 
 
 async def _place_calls(
@@ -106,7 +125,9 @@ async def _place_calls(
         await asyncio.sleep(start_time - time.monotonic())
         caller, callee = generator.sample(phones, 2)
         (outcome,) = generator.choices(list(CALL_WEIGHTS), list(CALL_WEIGHTS.values()))
-        traffic.start_call(caller, callee, outcome, start_time)
+        is_private = generator.random() < PRIVATE_FRACTION
+        private_party = generator.choice([caller, callee]).uri if is_private else ""
+        traffic.start_call(caller, callee, outcome, start_time, private_party)
 
 
 async def _run_device(
@@ -114,6 +135,7 @@ async def _run_device(
     party: UserAgent,
 ) -> None:
     """The SIP stack outlives each process. Only a listener's client registers again."""
+    party.repeats_privacy = device.has_flow and device.kind != DeviceKind.AGENT
     for number in itertools.count(1):
         state = device.saved_states[-1] if device.saved_states else b""
         port = 0 if device.has_flow else generator.choice(cluster.listeners).address.port

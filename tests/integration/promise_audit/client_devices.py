@@ -170,7 +170,8 @@ class Device:
             while child.poll() is None:
                 await asyncio.sleep(0.02)
             read_messages()
-        if state_path.exists() and (new_state := state_path.read_bytes()) != state:
+        # A kill can interrupt an example's write after it has emptied the file.
+        if state_path.exists() and (new_state := state_path.read_bytes()) not in (state, b""):
             self.saved_states.append(new_state)
 
     @contextlib.asynccontextmanager

@@ -29,9 +29,9 @@ MAX_PUSH_DELAY_S = 3
 class PushedCalls:
     def __init__(
         self, cluster: Cluster, ports: PortAllocator, issuer: TokenIssuer, call_ids: list[str],
-        seed: int,
+        processes: list[ClientProcess], seed: int,
     ) -> None:
-        """Appends to `call_ids`."""
+        """Appends to `call_ids` and `processes`."""
         self.relay_address = ports.allocate_address()
         self._caller = Device(cluster, ports, f"sip:caller@{DOMAIN}", DeviceKind.PYTHON, None)
         self._apps = [
@@ -39,6 +39,7 @@ class PushedCalls:
             for index, kind in enumerate(APP_KINDS)
         ]
         self._call_ids = call_ids
+        self._processes = processes
         self._seed = seed
         self._pushes: dict[str, asyncio.Event] = collections.defaultdict(asyncio.Event)
 
@@ -52,7 +53,7 @@ class PushedCalls:
             party = traffic.add_phone(app.identity, "udp" if app.kind == "agent" else "tcp")
             party.contact_parameters = PUSH_PARAMETERS
             async with contextlib.AsyncExitStack() as running:
-                client = await _start_client(running, app, party, generator.random() < 0.6)
+                client = await self._start_client(running, app, party, generator)
                 await register_phone(party, 1)
                 while not has_ended():
                     await asyncio.sleep(1)  # It saves its state, and gets the last ACK.
@@ -69,7 +70,7 @@ class PushedCalls:
                     if sleeping_client:
                         sleeping_client.notify_wake()
                     else:
-                        client = await _start_client(running, app, party, generator.random() < 0.6)
+                        client = await self._start_client(running, app, party, generator)
                     while all(entry.call_id != call_id for entry in record.transactions):
                         await asyncio.sleep(0.5)
 
@@ -79,7 +80,7 @@ class PushedCalls:
             relay.bind(self.relay_address)
             asyncio.get_running_loop().add_reader(relay, self._receive_push, relay)
             resources.callback(asyncio.get_running_loop().remove_reader, relay)
-            await _start_client(resources, self._caller, caller, is_killed=False)
+            await self._start_client(resources, self._caller, caller, random.Random(self._seed))
             await register_phone(caller, 1)
             await asyncio.gather(*map(call_app, self._apps))
 
@@ -89,10 +90,12 @@ class PushedCalls:
         if "MESSAGE" in get_header(request, "CSeq"):
             self._pushes[request.partition(b"\r\n\r\n")[2].decode()].set()
 
-
-async def _start_client(
-    stack: contextlib.AsyncExitStack, device: Device, party: UserAgent, is_killed: bool
-) -> RunningClient:
-    process = ClientProcess(device.identity, device.kind, StateKind.LATEST, time.monotonic())
-    state = device.saved_states[-1] if device.saved_states else b""
-    return await stack.enter_async_context(device.run_for_party(party, process, state, is_killed))
+    async def _start_client(
+        self, stack: contextlib.AsyncExitStack, device: Device, party: UserAgent,
+        generator: random.Random,
+    ) -> RunningClient:
+        process = ClientProcess(device.identity, device.kind, StateKind.LATEST, time.monotonic())
+        self._processes.append(process)
+        state = device.saved_states[-1] if device.saved_states else b""
+        client = device.run_for_party(party, process, state, is_killed=generator.random() < 0.6)
+        return await stack.enter_async_context(client)

@@ -3,13 +3,14 @@
 import contextlib
 import random
 import signal
+import threading
 import time
 import tomllib
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import Cluster
-from harness.node import Node
+from harness.node import Node, reload_node
 from harness.ports import Address
 from harness.processes import run_command
 from promise_audit.fault_injector import FaultInjector
@@ -29,6 +30,18 @@ class RandomFaults:
         self._record = record
         self._seed = seed
         self._injector = FaultInjector(cluster.nodes, record)
+        self._fault_locks = {node: threading.Lock() for node in cluster.nodes.values()}
+
+    def reload_nodes(self, *roles: str) -> None:
+        """Reload each node of `roles` between two of its faults, and expect success."""
+
+        def reload_without_fault(node: Node) -> None:
+            with self._fault_locks[node]:
+                assert reload_node(node), node.read_log()[-1000:]
+
+        nodes = [node for role in roles for node in self._cluster.get_nodes(role)]
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(reload_without_fault, nodes))
 
     def run_tolerated_faults(self, duration_s: float, spared_name: str = "") -> None:
         """P2's conditions hold: a zone's proxies, a gateway and two stores always work."""
@@ -57,7 +70,9 @@ class RandomFaults:
             generator = random.Random(f"{self._seed} {nodes[0].name}")
             while (gap_s := generator.uniform(*FAULT_GAP_RANGE_S)) < end_time - time.monotonic():
                 time.sleep(gap_s)
-                self._run_fault(generator.choice(nodes), generator)
+                node = generator.choice(nodes)
+                with self._fault_locks[node]:
+                    self._run_fault(node, generator)
 
         with ThreadPoolExecutor(len(groups)) as executor:
             list(executor.map(run_group, groups))

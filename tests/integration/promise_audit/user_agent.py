@@ -9,7 +9,8 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 from promise_audit.call_record import (
-    CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Execution, Outcome, Ringing, Transaction,
+    CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Execution, Outcome, PrivateMessage, Ringing,
+    Transaction,
 )
 from promise_audit.sip_wire import build_message, get_header, get_header_lines
 
@@ -96,6 +97,7 @@ class UserAgent:
         self.transport = transport
         self.host_port = ""
         self.contact_parameters = ""
+        self.repeats_privacy = True  # Otherwise only its first request or its 180 has the header.
         self.send_bytes: SendBytes
         self.dialogs: dict[str, Dialog] = {}
         self._record = record
@@ -126,6 +128,10 @@ class UserAgent:
     def handle_message(self, message: bytes, send_response: SendBytes) -> None:
         call_id, cseq = get_header(message, "Call-ID"), get_header(message, "CSeq")
         key = get_server_key(message, cseq)
+        if (call := self._calls.get(call_id)) and call.private_party not in ("", self.uri):
+            self._record.private_messages.append(PrivateMessage(
+                call_id, cseq, time.monotonic(), get_header(message, "P-Asserted-Identity")
+            ))
         if message.startswith(b"SIP/"):
             # An agent's own CANCEL has the phone's Via, and so has the response.
             if client := self._clients.get((get_branch(message), cseq)):
@@ -227,6 +233,9 @@ class UserAgent:
             *get_header_lines(server.request, "Via|Record-Route|From|Call-ID|CSeq"),
             f"To: {to_header}{'' if ';tag=' in to_header else ';tag=callee'}",
             self._format_contact(),
+            *self._list_privacy_headers(
+                get_header(server.request, "Call-ID"), status_code in (180, Outcome.ACCEPTED)
+            ),
         ])
         server.send_response(server.response)
 
@@ -242,7 +251,12 @@ class UserAgent:
             f"Call-ID: {dialog.call_id}",
             f"CSeq: {client.cseq}",
             self._format_contact(),
+            *self._list_privacy_headers(dialog.call_id, client.cseq in (INITIAL_CSEQ, "1 MESSAGE")),
         ])
+
+    def _list_privacy_headers(self, call_id: str, is_first_message: bool) -> list[str]:
+        is_private = call_id in self._calls and self._calls[call_id].private_party == self.uri
+        return ["Privacy: id"] if is_private and (is_first_message or self.repeats_privacy) else []
 
     def _format_contact(self) -> str:
         parameters = f";transport={self.transport}{self.contact_parameters}"
