@@ -99,16 +99,17 @@ def test_call_survives_the_loss_of_both_its_proxies(
         assert "WARNING" not in bridge.read_log()  # From -Xcheck:jni.
 
 
-@pytest.mark.parametrize("platform", [
-    *PLATFORMS[:-1],
-    pytest.param("windows", marks=[
-        pytest.mark.slow,
-        pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Windows cannot set TCP_MAXSEG"),
-    ]),
-])
+def expect_failure_on_windows(exception_type, reason):
+    mark = pytest.mark.xfail(strict=True, raises=exception_type, reason=reason)
+    platforms = [*PLATFORMS[:-1], pytest.param("windows", marks=[pytest.mark.slow, mark])]
+    return pytest.mark.parametrize("bridge_command", platforms, indirect=True)
+
+
+@expect_failure_on_windows(TimeoutError, "Windows cannot set TCP_MAXSEG")
 @run_in_network_namespace
-def test_large_request_crosses_a_path_that_drops_large_packets(start_cluster, ports, platform):
-    bridge_command = get_bridge_command(platform)
+def test_large_request_crosses_a_path_that_drops_large_packets(
+    start_cluster, ports, bridge_command
+):
     cluster = start_cluster(core_transport="tcp")
     configure_network("ip link set lo gso_max_segs 1")
     drop_packets(*(
@@ -122,6 +123,7 @@ def test_large_request_crosses_a_path_that_drops_large_packets(start_cluster, po
 
 
 @pytest.mark.slow
+@expect_failure_on_windows(TimeoutError, "Wine does not implement TCP_MAXRT")
 @run_in_network_namespace
 def test_dead_standby_connection_is_replaced(start_cluster, ports, bridge_command):
     cluster = start_cluster(core_transport="tcp")
@@ -154,6 +156,7 @@ def count_sent_bytes(proxy):
 
 @pytest.mark.slow
 @pytest.mark.xfail(strict=False, raises=LateRecoveryError, reason="its budget can be empty")
+@pytest.mark.parametrize("bridge_command", PLATFORMS[:-1], indirect=True)  # Wine has no TCP_MAXRT.
 @run_in_network_namespace
 def test_idle_phone_reconnects_after_gaps_at_two_keepalives(start_cluster, ports, bridge_command):
     cluster = start_cluster(core_transport="tcp")

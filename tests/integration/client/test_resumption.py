@@ -133,6 +133,9 @@ def test_portable_client_resumes(cluster, core, ports, tmp_path, platform):
         with ChildProcess(command, tmp_path / log_name) as bridge:
             wait_until(lambda: re.search("routes=3", bridge.read_log()), "its routes answer", 180)
             yield
+        # Wine's server closes a program's sockets only after its exit.
+        command = ["ss", "-Huan", "sport", f":{peer.address.port}"]
+        wait_until(lambda: not run_command(*command).stdout, "its port is free")
 
     peer = Peer(ports.allocate_address())
     with SipSocket(ports.allocate_address(), peer) as phone:
