@@ -37,9 +37,10 @@ def test_promises_hold_while_clients_restart(start_cluster, ports, tmp_path, see
     assert_checks_pass_and_can_fail(record, CLIENT_CHECKS, generate_client_mutations(record))
 
 
+@pytest.mark.parametrize("core_transport", ["tcp", "tls", "udp"])
 @run_in_network_namespace
-def test_calls_survive_while_clients_restart(start_cluster, ports, tmp_path, seed):
-    record = record_client_calls(start_cluster, ports, tmp_path, seed)
+def test_calls_survive_while_clients_restart(start_cluster, ports, tmp_path, seed, core_transport):
+    record = record_client_calls(start_cluster, ports, tmp_path, seed, core_transport)
     print("\n".join(f"{name}: {count}" for name, count, _ in count_call_observations(record)))
     mutations = generate_client_call_mutations(record)
     assert_checks_pass_and_can_fail(record, CLIENT_CALL_CHECKS, mutations)

@@ -25,7 +25,7 @@ from promise_audit.client_replays import parse_saved_state
 from promise_audit.network_recorder import CALL_WEIGHTS
 from promise_audit.pushed_calls import PUSH_RELAY_SET, PushedCalls
 from promise_audit.random_faults import RandomFaults
-from promise_audit.record import MAX_DELAY_S
+from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S
 from promise_audit.recorder import REGISTRATION_TIMEOUT_S
 from promise_audit.softphone_calls import PASSWORDS, open_softphone_calls
 from promise_audit.user_agent import UserAgent, wait_for_event
@@ -46,11 +46,14 @@ class ClientCallRecord(CallRecord):
 
 
 def record_client_calls(
-    start_cluster: Callable[..., Cluster], ports: PortAllocator, directory: Path, seed: int
+    start_cluster: Callable[..., Cluster], ports: PortAllocator, directory: Path, seed: int,
+    core_transport: str,
 ) -> ClientCallRecord:
     """Raises an error if a softphone's call fails. Their listener has no fault."""
     issuer = TokenIssuer(directory)
-    cluster = start_client_cluster(start_cluster, issuer, listener_count=3)
+    cluster = start_client_cluster(
+        start_cluster, issuer, listener_count=3, core_transport=core_transport
+    )
     write_subscriber_table(cluster, PASSWORDS)
     devices = create_devices(cluster, ports, issuer, DOMAIN)
     record = ClientCallRecord()
@@ -100,8 +103,10 @@ async def _record_events(
             caller_task = calls.create_task(_place_calls(traffic, phones, random.Random(seed)))
             calls.create_task(pushed_calls.place_calls(traffic, record, caller_task.done))
             calls.create_task(asyncio.to_thread(run_softphones))
-            calls.create_task(asyncio.to_thread(_rotate_credentials, cluster, faults))
-            await asyncio.to_thread(faults.run_tolerated_faults, FAULT_PHASE_S, "listener:0")
+            await asyncio.gather(
+                asyncio.to_thread(faults.run_tolerated_faults, FAULT_PHASE_S, "listener:0"),
+                asyncio.to_thread(_rotate_credentials, cluster, faults),
+            )
             caller_task.cancel()
         for task in client_tasks:
             task.cancel()
@@ -109,11 +114,14 @@ async def _record_events(
 
 def _rotate_credentials(cluster: Cluster, faults: RandomFaults) -> None:
     """Follow docs/credentials.md#rotation, as far as it promises no loss."""
-    for command in ("cert renew", "key add", "key activate 2", "key deprecate 1"):
-        time.sleep(MAX_DELAY_S)
+    commands = "cert renew", "key add", "key activate 2", "key deprecate 1"
+    for command in commands:
+        # Each device's first process ends with a state under the old key.
+        time.sleep(LIFETIME_RANGE_S[1] / len(commands))
         cluster.run_admin_command(*command.split())
         faults.reload_nodes("gateway", "listener", "store")
         faults.reload_nodes("proxy")
+    time.sleep(KEEPALIVE_INTERVAL_S)  # A keepalive's reply requests the renewal.
 
 
 async def _place_calls(

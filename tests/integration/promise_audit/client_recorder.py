@@ -38,7 +38,8 @@ STATE_WEIGHTS = {StateKind.LATEST: 70, StateKind.BACKUP: 24, StateKind.DAMAGED: 
 
 
 def start_client_cluster(
-    start_cluster: Callable[..., Cluster], issuer: TokenIssuer, listener_count: int
+    start_cluster: Callable[..., Cluster], issuer: TokenIssuer, listener_count: int,
+    core_transport: str = "tcp",
 ) -> Cluster:
     overrides = {
         "listener.client_authentication": "core", "listener.drain_period_s": 3,
@@ -46,7 +47,7 @@ def start_client_cluster(
     }
     return start_cluster(
         proxies=6, gateways=2, listeners=listener_count, proxy_workers=2, gateway_workers=2,
-        listener_workers=2, core_transport="tcp", overrides=overrides,
+        listener_workers=2, core_transport=core_transport, overrides=overrides,
     )
 
 

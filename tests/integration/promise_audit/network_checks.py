@@ -19,7 +19,7 @@ from promise_audit.network_record import (
 from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
 from promise_audit.route_checks import (
     check_second_route, check_surviving_routes, check_third_route, compute_longest_shortage,
-    count_routes, get_expected_route_count, list_proxy_outages,
+    compute_route_history, count_routes, get_expected_route_count, list_proxy_outages,
 )
 
 NetworkCheck = Callable[[NetworkRecord], Iterator[str]]
@@ -78,6 +78,18 @@ def is_party_rebound(record: NetworkRecord, call: Call, start_time: float, end_t
     )
 
 
+def is_callee_without_route(record: NetworkRecord, call: Call) -> bool:
+    """P2: a phone that lacked its third route can lose both others, until its next keepalive."""
+    if call.callee == CARRIER_URI:
+        return False
+    history = compute_route_history(record, record.links[call.callee])
+    return any(
+        len(before.routes) == 2 and before.routes <= loss.failed_proxies and not loss.routes
+        and loss.time <= call.start_time < min(after.time, loss.time + KEEPALIVE_INTERVAL_S)
+        for before, loss, after in zip(history, history[1:], history[2:])
+    )
+
+
 def overlaps_gap(record: NetworkRecord, call: Call, start_time: float, end_time: float) -> bool:
     return any(
         start_time < gap_end and gap_start <= end_time
@@ -98,6 +110,8 @@ def list_unexcused_failures(record: NetworkRecord) -> list[Transaction]:
             return overlaps_recovery(
                 record, entry.start_time, entry.end_time, Effect.ZONE_CUT, Effect.CORE_FAILURE
             )
+        if is_callee_without_route(record, call):
+            return True
         interval = call.start_time, entry.end_time
         return overlaps_recovery(record, *interval, *SILENT_FAULTS) or overlaps_gap(
             record, call, *interval
