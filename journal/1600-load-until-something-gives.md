@@ -50,3 +50,21 @@ The control starts when the delay keeps setting new peaks above 500 ms, because 
 ## The second run
 
 **Question.** Do the changes that stop the collapse on one machine also stop it there, without refusals at up to three times the load?
+
+**Answer, at 78de2410: they move it from four times to six.**
+
+| Load | Undelivered | Added delay, p99 | What else |
+|---|---|---|---|
+| 1 and 2 times | 0 | 45 to 200 ms | |
+| 3 times | 0.4% | 0.5 to 2.9 s | For 8 s gateways refused, and returned up to 74,000 fragments a second. The first run lost nothing here |
+| 4 times | 0.3% | 2.1 to 2.6 s | A gateway has 0.7 of four CPUs idle, and its link carries 88,000 packets/s |
+| 6 times | 7%, then 55% | 9 to 17 s | The gateways have no idle CPU |
+| 10 times | 72 to 81% | Over 10 s | Phones send 4.2 million datagrams and open 130,000 TCP streams a second |
+| 1 time again; 20 s and 48 s later | 4% and 0.5% | 9 s and 7 s | 31 phones had handshaken again |
+
+The run is invalid from six times on, because three generators dropped packets. The nodes' counters still show two causes.
+
+- **A saturated gateway admitted too much downlink.** One admitted 16,700 requests a second and refused none, while 49,000 waited for their acknowledgements and it retransmitted 13,400 a second.
+- **Phones' retransmissions filled the proxies' links.** First copies and keepalives need 2.4 million datagrams a second at ten times. A phone that sends one message has no window to shrink, and its refusal waits in the same queue.
+
+By count, ten times exceeds these links whatever the design: keepalives, first copies and one answer to each are 120,000 packets/s a proxy, before any downlink.
