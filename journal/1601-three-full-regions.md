@@ -29,3 +29,14 @@ It does explain the 0.6% of that region's phones that took a flow elsewhere, and
 
 **A cell that fails just after an overload is left late.** This showed by accident on one machine, where the cold start had saturated the proxies until about 25 s before the kill. A phone that has heard of an overload takes silence for congestion for an interval and 10 s.
 Its senders then took 5 s at the median, 489 of 593 messages were lost, and the last idle phone was a guest after 42 s. With the kill 55 s later and two thirds of the phones, that was 1.6 s, none, and 33.3 s at p99.9.
+
+## Admitting guests faster: rejected
+
+The idle proxy's metrics confirm the guess: it had been saturated for seconds in the cold start, estimated 164,000 packets/s, and charged each guest as four routes. Charging two gave this, in single runs:
+
+| Links of the partner | Slowest guest: four; two | Routes that its own phones lost: four; two |
+|---|---|---|
+| `partner-links-3x` | 9.7 s; 8.3 s | 0; 0 |
+| `partner-links-2x` | 47 s; 39 s | 1; 254 |
+
+The partner's own phones go first, so it stays at four.
