@@ -99,6 +99,7 @@ def start_pooled_proxy(cells, ports, template, name):
     text = template.config_path.read_text().replace(f"credentials/{stem}", "credentials/pool")
     text = text.replace(f"state/{stem}", "state/pool").replace(template.name, "${NAME}")
     text = text.replace(str(template.address), "${ADDRESS}")
+    text = text.replace("zone-0", "zone-2")  # As the only proxy of its zone, it gets every phone.
     config_path = cells.directory / "pool.toml"
     config_path.write_text(text.replace(str(template.admin_address), "${ADMIN_ADDRESS}"))
     variables = [f"NAME={name}", f"ADDRESS={address}", f"ADMIN_ADDRESS={admin_address}"]
