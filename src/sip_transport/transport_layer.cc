@@ -1,7 +1,6 @@
 #include "sip_transport/transport_layer.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "service/log.h"
 #include "sip/message/stun.h"
@@ -130,7 +129,9 @@ Duration TransportLayer::measure_peer_backlog(MonotonicTime now) {
     Duration& delay = delays[connection.get_remote_address().ip];
     delay = std::max(delay, connection.measure_peer_backlog(now));
   });
-  return delays.empty() ? 0s : std::ranges::min(std::views::values(delays));
+  Duration min_delay = delays.empty() ? 0s : Duration::max();
+  for (const auto& [ip, delay] : delays) min_delay = std::min(min_delay, delay);
+  return min_delay;
 }
 
 void TransportLayer::fail_unsent_messages(const SocketAddress& remote_address) {
