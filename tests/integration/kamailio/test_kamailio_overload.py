@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import socket
 import time
 
 from harness.kamailio import DOMAIN
@@ -37,6 +38,15 @@ def run_transactions(pool, overloaded_gateway):
                     gateway.send_message(response, gateway.last_source)
         status_counts[status_code] += 1
     return vias_by_gateway, status_counts
+
+
+def test_core_answers_the_pings_that_measure_its_send_queue(pool):
+    with socket.create_connection(pool.gateway.default_peer.address, 30) as connection:
+        for _ in range(2):
+            connection.sendall(b"\r\n\r")  # A gateway sends its last byte separately.
+            time.sleep(0.05)
+            connection.sendall(b"\n")
+            assert connection.recv(16) == b"\r\n"
 
 
 def test_core_limits_only_the_requests_for_the_overloaded_gateway(pool):

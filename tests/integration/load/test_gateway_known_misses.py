@@ -79,6 +79,19 @@ def test_gateway_keeps_half_of_its_throughput_in_each_second_of_a_surge(tmp_path
         raise MissedBoundError(forwarded_counts)
 
 
+@expect_miss("the messages of admitted calls exceed the link, and nothing paces calls for it")
+def test_full_link_fails_no_earlier_call(tmp_path):
+    replacements = {
+        "assumed_capacity_per_s = 145": "",
+        '"limit_cpu"': '"limit_packet_rate"',
+        "cpu_percent = 10": "rate_per_s = 2500, queue_ms = 8000",
+        "proxies = 2": "proxies = 2\nlink_offload = false",
+        "rate_per_s = 400": "rate_per_s = 250",
+    }
+    report = run_variant(tmp_path, "gateway-call-overload", replacements)
+    check_violations(report, "a call failed (other)")
+
+
 def test_call_overload_admits_calls_at_a_steady_rate(tmp_path):
     report = run_variant(tmp_path, "gateway-call-overload", {"at_s = 5,": "at_s = 0,"})
     admitted_counts = [

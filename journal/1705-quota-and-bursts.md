@@ -1,0 +1,32 @@
+# 1705: Pacing calls under a CPU quota, and the burst again
+
+## The pacer ended by mistake
+
+**Problem.** In `congestion/small/gateway-call-overload`, the [pacer](1701-what-a-call-costs.md) admitted 150 calls/s for 3 s, then all for 3 s, and then almost none for 8 s.
+
+It ends when the worker is busy for under 35% of the predicted time, because the worker must have become faster. After seconds without admissions the load is low, and a worker under its quota runs at full speed, so that was true.
+A quota also stops a worker between batches, which counted as idle. The virtual-time test has a slow worker, not one that is stopped, and showed neither.
+
+The conclusion now needs a load of 70% of the capacity, and a gap of 6 ms between batches counts as busy. One run each, on a busy machine:
+
+| | Before | Now |
+|---|---|---|
+| Calls admitted in each second from 20 to 35 s | 0 to 502, and under 32 in eight seconds | 23 to 227, and under 32 in one |
+| Refusals after the quota has ended | For 1 s | For 4 s |
+
+The second row is the cost. The rate still swings, because the measured messages of a call swing between 14 and 25.
+
+**Calls that ring after 15.5 s** are explained, by reading. A refusal that arrives after the application's first retransmission cannot be reported, since another copy may be under way. The application then repeats its INVITE until one is admitted, and 15.5 s is its fifth repetition.
+
+## The burst
+
+`congestion/small/gateway-burst` refused 0.2 to 15% of its messages in seven runs. A trace of one, at the end of reading the burst:
+
+| | Predicted | True |
+|---|---|---|
+| The queue of 10,400 requests | 2,510 to 2,580 ms | 1,950 ms |
+| Unread input | 680 ms, the time since reading began | About 120 ms, by the pings |
+| The allowance, which had fallen for the same 680 ms | 2,990 ms | |
+
+So the time of reading counts twice. [Counting it once](alternatives/1705-reading-counts-once-on-edf04c9c.patch) cut the refusals of a virtual burst with realistic costs from 1,510 to 103.
+But a tenfold flood of the uplink then waited 7.6 s, as in [1463](1463-pacing-calls.md), and a surge's refusals outlasted their bound. Until it ends, that burst is a flood. Not kept.
