@@ -88,7 +88,7 @@ TEST(WriteIntervalTest, GrowsWithAQueueButNotWithDelayedAcknowledgements) {
   EXPECT_LT(compute_congested_write_interval(3s), timing::kPingInterval / 2);
 }
 
-TEST(LinkConditionTest, IsCongestedForThirtySecondsAfterLossOrQueue) {
+TEST(LinkConditionTest, IsCongestedForThirtySecondsAfterLossWithoutAQueue) {
   const MonotonicTime start{1h};
   LinkCondition link;
   net::SegmentCounts counts{500, 500, 20, 40ms};
@@ -99,8 +99,11 @@ TEST(LinkConditionTest, IsCongestedForThirtySecondsAfterLossOrQueue) {
   EXPECT_TRUE(link.is_congested());
   EXPECT_TRUE(link.add_sample(start + 31s, counts));
   EXPECT_FALSE(link.is_congested());
-  counts.queue_delay = 41ms;
+  counts = {600, 600, 28};
   EXPECT_TRUE(link.add_sample(start + 32s, counts));
+  counts = {650, 650, 32, 81ms};
+  EXPECT_TRUE(link.add_sample(start + 33s, counts));
+  EXPECT_FALSE(link.is_congested());
 }
 
 }  // namespace
