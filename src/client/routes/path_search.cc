@@ -28,6 +28,8 @@ constexpr auto kSteps = std::to_array<Step>({{0},
 constexpr int kDiscoveriesAfterAdmission = 5;
 // Until an idle flow's first attempt.
 constexpr Duration kQueueAllowance = 4s;
+// Until TCP is tried where UDP has worked. A message then still arrives within the 5 s of P2.
+constexpr Duration kTcpDelay = 1500ms;
 
 Transport get_other_transport(Carrier carrier) {
   return carrier.transport == Transport::kUdp ? Transport::kTcp : Transport::kUdp;
@@ -83,10 +85,9 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
   }
   // Congestion or an outage is otherwise the likely cause, and a whole fleet is searching. A queue
   // may hold its replies, and an early attempt would only lengthen that.
-  const bool is_open_and_idle =
-      !is_urgent_ && std::ranges::any_of(context.routes, [](const Route& route) {
-        return route.path.state == Path::State::kOpen;
-      });
+  const bool has_open_route = std::ranges::any_of(
+      context.routes, [](const Route& route) { return route.path.state == Path::State::kOpen; });
+  const bool is_open_and_idle = !is_urgent_ && has_open_route;
   const bool may_wait = is_open_and_idle && carrier.transport == Transport::kUdp;
   // A connection repeats its latest datagram, which stands for the first step.
   if (is_open_and_idle && !may_wait && step_number_ == 0) {
@@ -98,6 +99,12 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
                std::max(timeout_, context.round_period / (context.has_pending_messages ? 4 : 2)));
   // A reply just before a round would refresh every route twice.
   if (may_wait && attempted_at_ + delay > context.round_deadline - delay / 4) return;
+  // Where UDP has worked, a queue is more likely than a new filter, and a proxy can report it.
+  if (carrier.transport == Transport::kUdp && has_open_route && !is_new_network_ &&
+      PathSearch(*this).take_attempt(context, carrier).carrier.transport == Transport::kTcp &&
+      !context.is_due(silent_since_ + kTcpDelay)) {
+    return;
+  }
   // An admission check, which needs as many tokens, goes first. An idle flow without an open route
   // leaves it enough by its backoff.
   const int token_count = is_urgent_ || may_wait ? kTokensForAttempt + (is_outage ? 1 : 0) : 1;

@@ -122,6 +122,7 @@ void FakeCluster::send_datagram(const SocketAddress& destination, Transport tran
                                 ByteView datagram) {
   if (get_time() - std::exchange(last_sent_at_, get_time()) > nat_timeout) ++mapping_number;
   ++datagram_count;
+  if (transport == Transport::kTcp) ++tcp_datagram_count;
   if (is_lost() || (transport == Transport::kUdp && is_udp_port_blocked)) return;
   if (datagram.size() == kMaxDatagramSize) ++mtu_probe_count;
   if (transport == Transport::kTcp ? !has_tcp : datagram.size() > max_uplink_size) return;

@@ -111,6 +111,7 @@ class FakeCluster : private ClientOutput {
   int handshake_count = 0;
   int connection_count = 0;  // Of handshakes and checks, including failed ones.
   int datagram_count = 0;
+  int tcp_datagram_count = 0;
   Bytes latest_downlink_datagram;
   RouteReportFrame latest_report;
   int mtu_probe_count = 0;

@@ -20,6 +20,15 @@ TEST(CarrierChangeTest, FallsBackToTcpThatNeedsTwoSecondsForAReply) {
   }
 }
 
+TEST(CarrierChangeTest, TriesNoTcpBehindAQueueOfTwoSeconds) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.queue_delay = 2s;
+  EXPECT_LT(cluster.send_message(500), 3s);
+  EXPECT_EQ(cluster.tcp_datagram_count, 0);
+}
+
 // Runs until a waiting message has moved the flow to TCP, on which it then gets no reply.
 void move_to_unusable_tcp(FakeCluster& cluster) {
   cluster.submit_message(500);
