@@ -53,7 +53,7 @@ void LinkController::update_allowance(Duration elapsed, Duration delay) {
   }
   peak_delay_ = has_queue ? std::max(peak_delay_, delay) : 0s;
   allowance_ =
-      std::clamp<Duration>(allowance_ + std::chrono::round<Duration>(change), 0s, kMaxAllowance);
+      std::clamp<Duration>(allowance_ + std::chrono::round<Duration>(change), 0s, max_allowance_);
 }
 
 }  // namespace sigedge

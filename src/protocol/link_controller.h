@@ -10,17 +10,18 @@ namespace sigedge {
 // drains (journal/1600-load-until-something-gives.md). It performs no I/O and reads no clock.
 class LinkController {
  public:
+  explicit LinkController(Duration max_allowance = 3600ms) : max_allowance_(max_allowance) {}
+
   void update_fraction(Duration elapsed, Duration delay);
 
   [[nodiscard]] double get_fraction() const { return fraction_; }
 
  private:
-  static constexpr Duration kMaxAllowance = 3600ms;
-
   void update_allowance(Duration elapsed, Duration delay);
 
-  Duration allowance_ = kMaxAllowance;  // The delay at which the control starts.
-  Duration peak_delay_{};               // Of the present queue.
+  Duration max_allowance_;
+  Duration allowance_ = max_allowance_;  // The delay at which the control starts.
+  Duration peak_delay_{};                // Of the present queue.
   Duration time_since_peak_{};
   Duration idle_time_{};  // Since the latest queue.
   double integral_ = 0;   // In halvings of the fraction. The control is active while it is above 0.

@@ -63,8 +63,10 @@ void GatewayMonitor::handle_tick(MonotonicTime now, const SendMessage& send_mess
     resumed_at_ = now;
   } else {
     std::vector<PeerMeasurement> measurements;
+    min_round_trip_ = gateways_.empty() ? 0s : Duration::max();
     for (const auto& [id, gateway] : gateways_) {
       measurements.push_back(measure_gateway(now, id, gateway));
+      min_round_trip_ = std::min(min_round_trip_, measure_round_trip(now, gateway));
     }
     ranking_.update_ranks(now, measurements);
   }
@@ -94,20 +96,25 @@ std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find
   return {};
 }
 
-PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
-                                                const Gateway& gateway) const {
+Duration GatewayMonitor::measure_round_trip(MonotonicTime now, const Gateway& gateway) const {
   Duration delay = gateway.round_trip_time;
   for (const Trunk& trunk : gateway.trunks) {
     const MonotonicTime unanswered_since = std::max(trunk.unanswered_since, resumed_at_);
     if (trunk.has_answered && unanswered_since < now)
       delay = std::max(delay, now - unanswered_since);
   }
+  return delay;
+}
+
+PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
+                                                const Gateway& gateway) const {
   const Duration queue_delay =
       std::ranges::max(gateway.trunks, {}, &Trunk::queue_delay).queue_delay;
   // Behind a queue, each worker's answers keep their interval, plus the growth of that queue.
   const Duration max_gap =
       (std::ssize(gateway.trunks) + 2) * timing::kPingInterval + 2 * gateway.round_trip_time;
-  return {to_peer_id(id), delay + queue_delay, get_state(id).silent_since < now - max_gap};
+  return {to_peer_id(id), measure_round_trip(now, gateway) + queue_delay,
+          get_state(id).silent_since < now - max_gap};
 }
 
 void GatewayMonitor::send_ping(MonotonicTime now, Gateway& gateway,

@@ -42,6 +42,8 @@ class GatewayMonitor {
     return get_state(gateway_id).is_avoided;
   }
   [[nodiscard]] State get_state(GatewayId gateway_id) const;
+  // Of the fastest gateway at the latest tick, or 0 if there is none.
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
 
  private:
   struct Trunk {
@@ -68,6 +70,7 @@ class GatewayMonitor {
 
   // Both are null for an unknown trunk.
   std::pair<Gateway*, Trunk*> find_trunk(TrunkId trunk_id);
+  [[nodiscard]] Duration measure_round_trip(MonotonicTime now, const Gateway& gateway) const;
   [[nodiscard]] PeerMeasurement measure_gateway(MonotonicTime now, GatewayId id,
                                                 const Gateway& gateway) const;
   static void send_ping(MonotonicTime now, Gateway& gateway, const SendMessage& send_message);
@@ -76,6 +79,7 @@ class GatewayMonitor {
 
   std::map<GatewayId, Gateway> gateways_;
   PeerRanking ranking_;
+  Duration min_round_trip_{};
   MonotonicTime last_tick_at_;
   MonotonicTime resumed_at_;  // The time before it counts against no gateway.
 };

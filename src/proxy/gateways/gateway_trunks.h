@@ -85,6 +85,7 @@ class GatewayTrunks {
   [[nodiscard]] bool is_minority(const EndpointId& endpoint) const {
     return count_live_trunks() < expected_count_ && make_offer(endpoint).is_minority;
   }
+  [[nodiscard]] Duration get_min_round_trip() const { return monitor_.get_min_round_trip(); }
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
   // A trunk is live once it has a status.
   [[nodiscard]] std::size_t count_live_trunks() const { return selector_.get_trunk_count(); }

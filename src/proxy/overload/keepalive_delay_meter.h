@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -28,9 +29,12 @@ class KeepaliveDelayMeter {
   void prefetch_entries(const FlowId& flow_id) const;
   // Returns the delay since the previous result, or nothing if too few keepalives have arrived.
   std::optional<Duration> take_delay();
+  // Returns the delay of the latest few keepalives.
+  [[nodiscard]] Duration get_recent_delay() const;
 
  private:
   static constexpr std::size_t kEntryCount = 8192;
+  static constexpr std::size_t kMinSampleCount = 16;
 
   struct Entry {
     std::uint32_t tag = UINT32_MAX;  // Of the flows with its index, the lowest tag has the entry.
@@ -44,6 +48,8 @@ class KeepaliveDelayMeter {
   const Duration keepalive_interval_;
   std::vector<Entry> entries_;
   std::vector<std::int32_t> delays_ms_;
+  std::array<std::int32_t, kMinSampleCount> recent_delays_ms_{};  // A ring buffer.
+  std::size_t sample_count_ = 0;
 };
 
 }  // namespace sigedge::proxy

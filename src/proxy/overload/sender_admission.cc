@@ -24,10 +24,11 @@ constexpr double kProportionalExponent = 0.35;
 // The worker admits more than it announces, for the phones that have an older level.
 constexpr double kWorkerFactor = 1.05;
 
-constexpr double kRefusalsPerServed = 0.08;
-constexpr double kUnusedRefusalRetention = 0.8;  // For each tick.
+constexpr double kRefusalsPerServed = 0.12;
+// For each tick. The saved refusals cover a fall of the level, until phones have heard of it.
+constexpr double kUnusedRefusalRetention = 0.985;
 // A shorter backlog of the socket is a burst, whose requests the queue takes.
-constexpr Duration kMaxSocketDelay = 100ms;
+constexpr Duration kMaxSocketDelay = 250ms;
 // For each tick.
 constexpr double kMinStep = 0.25;
 constexpr double kBacklogStep = 0.7;
@@ -45,6 +46,16 @@ std::uint16_t to_fraction(double value) {
 
 void SenderAdmission::update_levels(MonotonicTime now, const AdmissionLevel& level) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(updated_at_, now), 100ms);
+  follow_queue(elapsed, level);
+  if (link_.get_fraction() == 1) return;
+  sender_level_.queue_delay += link_.get_delay();
+  for (const WorkClass work_class : kRefusableClasses) {
+    sender_level_.set_fraction(work_class, std::min(sender_level_.get_fraction(work_class),
+                                                    to_fraction(link_.get_fraction())));
+  }
+}
+
+void SenderAdmission::follow_queue(Duration elapsed, const AdmissionLevel& level) {
   idle_time_ = level.queue_delay == 0s ? std::min<Duration>(idle_time_ + elapsed, 1s) : 0s;
   if (level == AdmissionLevel{} && base_fraction_ == 1) {
     sender_level_ = level;

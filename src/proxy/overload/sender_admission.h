@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/wire/request_label.h"
+#include "proxy/overload/link_admission.h"
 
 namespace sigedge::proxy {
 
@@ -18,8 +19,13 @@ class SenderAdmission {
   };
 
   [[nodiscard]] Counts& get_counts() { return counts_; }
-  // Returns whether the worker has the time to tell a phone that its request is refused.
-  [[nodiscard]] bool try_send_refusal() { return ++refusal_count_ <= max_refusal_count_; }
+  [[nodiscard]] LinkAdmission& get_link() { return link_; }
+  [[nodiscard]] bool is_limited_by_link() const { return link_.get_fraction() < base_fraction_; }
+  // Returns whether the worker has the time to tell a phone that its request is refused. On a
+  // link, that takes fewer packets than the retransmissions that it prevents.
+  [[nodiscard]] bool try_send_refusal() {
+    return is_limited_by_link() || ++refusal_count_ <= max_refusal_count_;
+  }
   // Returns the part of the socket's delay that refusing phones' requests can remove.
   [[nodiscard]] Duration get_input_delay(Duration socket_delay) const {
     return is_flooded_ ? 0s : socket_delay;
@@ -39,6 +45,9 @@ class SenderAdmission {
  private:
   static constexpr std::size_t kMinRefusalCount = 8;
 
+  void follow_queue(Duration elapsed, const AdmissionLevel& level);
+
+  LinkAdmission link_;
   double base_fraction_ = 1;  // Of the offered requests, what the worker can serve.
   MonotonicTime updated_at_;
   Duration idle_time_{};  // Since the latest queue delay.

@@ -136,6 +136,10 @@ void Worker::set_backlog(MonotonicTime now, TrafficClass queue, bool has_backlog
 void Worker::handle_tick(MonotonicTime now) {
   advance_time(now);
   overload_.update_level(now, load_queue_.get_load_count(), requests_.is_overloaded());
+  // A worker's own backlog delays both pings and keepalives too.
+  sender_admission_.get_link().update_fraction(
+      now, trunks_.get_min_round_trip(),
+      overload_.get_level() == ShedLevel::kNothing ? keepalive_delays_.get_recent_delay() : 0s);
   sender_admission_.update_filter(socket_delay_);
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
@@ -333,7 +337,7 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
 }
 
 bool Worker::is_link_congested() const {
-  return peers_.is_link_unreliable() ||
+  return peers_.is_link_unreliable() || sender_admission_.is_limited_by_link() ||
          (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_);
 }
 

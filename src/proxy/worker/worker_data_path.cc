@@ -259,6 +259,7 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
 void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
                               bool is_new_path, FrameList& reply) {
   ++statistics_.keepalive_count;
+  sender_admission_.get_link().count_keepalive();
   if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
   }
@@ -385,6 +386,7 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
   }
   if (frame_type != FragmentFrame::kType) return;
   ++statistics_.downlink_fragment_count;
+  sender_admission_.get_link().count_fragment();
   // A phone leaves an evicted route without a CLOSE, so the gateway should add another copy.
   if (now_ - flow->datagram_limiter.get_refill_time() >
       options_.keepalive.interval + kKeepaliveTolerance) {

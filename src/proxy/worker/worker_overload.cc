@@ -23,13 +23,14 @@ void Worker::finish_batch(MonotonicTime now, std::size_t max_served_count, Unrea
 FrameList Worker::submit_uplink_fragment(const Flow& flow, const PhonePath& source,
                                          const FragmentFrame& fragment,
                                          const GatewayNameFrame* name) {
+  if (name != nullptr && !name->is_retransmission) sender_admission_.get_link().count_fragment();
   if (name == nullptr || name->priority == MessagePriority::kNormal ||
-      requests_.try_bypass_queue()) {
+      (!sender_admission_.is_limited_by_link() && requests_.try_bypass_queue())) {
     return relay_fragment(flow, source, fragment, name);
   }
   // The first transmission is probably still in a queue, here or in the phone's other proxy.
   if (name->is_retransmission && cluster_time_ + timing::kSendTimeout - fragment.deadline <
-                                     requests_.get_level().queue_delay) {
+                                     sender_admission_.get_sender_level().queue_delay) {
     count_drop(DropReason::kOverload);
     return {};
   }
@@ -97,6 +98,7 @@ void Worker::serve_request(const FragmentQueue::Entry& entry) {
 
 bool Worker::is_busy() const {
   return overload_.get_level() >= ShedLevel::kSecondCopies ||
+         sender_admission_.is_limited_by_link() ||
          (capacity_.admission < RouteCapacity::kAllSecondRoutes && !is_draining_);
 }
 
