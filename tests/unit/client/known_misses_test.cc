@@ -40,6 +40,21 @@ TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(keepalive_gap, kFilterTimeout), "keepalive_gap");
 }
 
+// Expected to fail: a round restarts the check of the MTU, and the late reply on TCP is ignored.
+TEST_F(ClientKnownMissTest, MovesToTcpWhenTheMtuShrinksDespiteALostSyn) {
+  run_until_next_round();
+  run_for(27500ms);
+  max_uplink_size = max_downlink_size = 700;
+  added_tcp_delay = 1s + kRtt;
+  for (int count = 0; count < 4; ++count) {
+    send_unprompted(proxies[count % 3], {LossNoticeFrame{}});
+    run_for(500ms);
+  }
+  run_for(3s);
+  const bool is_on_tcp = get_status().transport == Transport::kTcp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_tcp), "is_on_tcp");
+}
+
 // Expected to fail: a third route gets one keepalive in each round that admits it.
 TEST_F(ClientKnownMissTest, OpensItsThirdRouteWithinFiveIntervalsDespiteTwoLostKeepalives) {
   for (const int index : {1, 2}) lose_proxy(proxies[index]);
