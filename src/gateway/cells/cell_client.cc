@@ -153,11 +153,13 @@ std::optional<CellId> CellClient::handle_close(MonotonicTime now, CellLinkId lin
   if (entry == cells_by_link_.end()) return std::nullopt;
   const CellId cell = entry->second;
   Peer& peer = peers_.at(cell);
+  const std::size_t rank = std::ranges::find(peer.links, link_id, &Link::id)->rank;
   remove_links(peer, [link_id](const Link& link) { return link.id == link_id; });
   // The next gateway is tried at once, but each only once in this way.
   if (find_best_link(peer) == nullptr &&
       ++peer.failure_count < map_->find_cell(cell)->gateways.size()) {
     peer.attempted_at = MonotonicTime::min();
+    peer.next_rank = rank + 1;
   }
   update_peer(now, cell, peer);
   return cell;

@@ -80,6 +80,7 @@ class CellDeployment {
       peer.post_task(5 * kLinkDelay, [=, this, &peer] {
         if (!peers.contains(id)) return;
         peer.peers[id] = this;
+        if (peer.refuses_links) return peer.close_link(id);
         peer.worker.handle_link_accept(test.now_, id, static_cast<CellId>(get_cell()));
       });
       return id;
@@ -109,6 +110,7 @@ class CellDeployment {
     CellDeployment& test;
     const std::size_t index;
     bool is_paused = false;
+    bool refuses_links = false;
     bool is_cut_from_core = false;
     bool has_trunk = false;
     bool has_unread_input = false;
@@ -166,6 +168,14 @@ class CellDeployment {
 
   void set_cell_paused(std::size_t cell, bool is_paused) {
     gateways_[2 * cell].is_paused = gateways_[2 * cell + 1].is_paused = is_paused;
+  }
+
+  // Other cells see what they would of a crash.
+  void reset_links(Gateway& gateway) {
+    for (const auto& [id, peer] : std::map(gateway.peers)) {
+      gateway.close_link(id);
+      gateway.worker.handle_link_close(now_, id);
+    }
   }
 
   void advance_time(Duration duration) {

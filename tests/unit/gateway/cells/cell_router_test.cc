@@ -303,6 +303,23 @@ TEST_F(CellRouterTest, UsesAnotherGatewayOfTheCellWhenOneIsSilent) {
   EXPECT_THAT(list_phone_input(), ElementsAre("INVITE in 0", "INVITE in 0"));
 }
 
+TEST_F(CellRouterTest, UsesAnotherGatewayOfTheCellAfterEachCrash) {
+  start_cells();
+  phones_[0] = Phone::kPresent;
+  for (std::size_t count = 0; count < 8; ++count) {
+    Gateway& gateway = gateways_[count / 4];
+    gateway.refuses_links = true;
+    reset_links(gateway);
+    advance_time(100ms);
+    send_request("MESSAGE", 2, 0, 3s + 5s * static_cast<int>(count % 2));
+    EXPECT_LT(get_phone_delay(), 10 * kLinkDelay) << count;
+    gateway.refuses_links = false;
+    advance_time(20s);
+  }
+  EXPECT_THAT(list_core_input(), IsEmpty());
+  EXPECT_THAT(phone_input_, testing::SizeIs(8));
+}
+
 TEST_F(CellRouterTest, LeavesADrainingGateway) {
   start_cells();
   phones_[0] = Phone::kPresent;
