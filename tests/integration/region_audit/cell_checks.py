@@ -15,6 +15,7 @@ NODES_PER_CELL = 10
 # Only a datagram with a SIP message or a route plan is larger.
 MAX_PROBE_ANSWER_SIZE = 120
 MAX_RECORDER_LAG_S = 0.5
+TCP_RETRANSMISSION_TIMEOUT_S = 1
 # A flow that had not been copied is silent for 60 s, and each failed check costs a round.
 MAX_REPLACEMENT_DELAY_S = 90
 
@@ -56,7 +57,13 @@ def check_returns(record: RegionRecord) -> Iterator[str]:
         has_returned = any(
             packet.proxy_ip == home_ip and packet.time > last_outage_time for packet in last_flow
         )
-        if not has_returned and not any(packet.is_dropped for packet in home_packets):
+        # On TCP, a loss shows as a probe that waits for its connection.
+        has_lost_probe = any(packet.is_dropped for packet in home_packets) or any(
+            home_packets and entry.proxy_ip == home_ip and last_outage_time < entry.start_time
+            and home_packets[0].time - entry.start_time > TCP_RETRANSMISSION_TIMEOUT_S
+            for entry in record.links[uri].connections
+        )
+        if not has_returned and not has_lost_probe:
             yield f"{uri} has not returned to cell {home}"
 
 
