@@ -353,9 +353,11 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
       transmission.message.size() >= kMinSizeForMtuLoss) {
     current_flow_->get_paths().record_large_message_loss();
   }
+  const RouteTable& routes = current_flow_->get_route_table();
+  Transmission routed = transmission;
+  routed.proxy_id = transmission_proxy_id_ = select_transmission_proxy(routes, transmission);
   gateway_name_.reset();
-  if (!transmission.gateway_id) return;
-  gateway_name_ = make_gateway_name(current_flow_->get_route_table(), transmission);
+  if (transmission.gateway_id) gateway_name_ = make_gateway_name(routes, routed);
 }
 
 bool Client::admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*peer*/,
@@ -363,9 +365,9 @@ bool Client::admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*pee
   return previous_timeout_count != 0 || !current_flow_ || !current_flow_->awaits_held_frames();
 }
 
-void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {
+void Client::send_frame(const EndpointId& /*peer*/, ProxyId /*proxy_id*/, const Frame& frame) {
   if (current_flow_)
-    current_flow_->send_fragment(transmission_time_, proxy_id, frame, gateway_name_);
+    current_flow_->send_fragment(transmission_time_, transmission_proxy_id_, frame, gateway_name_);
 }
 
 void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_number,

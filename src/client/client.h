@@ -166,6 +166,7 @@ class Client final : private SenderLink {
 
   // Of the fragments that `sender_` is sending.
   std::optional<GatewayNameFrame> gateway_name_;
+  ProxyId transmission_proxy_id_{};
   MonotonicTime transmission_time_;
   // Of recent messages. It is null in an idle client.
   std::unique_ptr<ExpiringMap<std::size_t, Destination>> destinations_by_message_hash_;

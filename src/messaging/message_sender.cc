@@ -252,6 +252,8 @@ void MessageSender::redate_messages(MonotonicTime now, const EndpointId& peer,
     if (message.deadline < sent_at - kClockMargin ||
         message.deadline > deadline + timing::kMaxTimeToDeadline + kClockMargin) {
       message.deadline = deadline;
+      // That gateway may have it under the former deadline.
+      if (message.gateway_id) message.gateway_id = GatewayId{};
     }
   });
 }

@@ -134,6 +134,18 @@ bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, Gat
   });
 }
 
+ProxyId select_transmission_proxy(const RouteTable& routes, const Transmission& transmission) {
+  if (transmission.gateway_id && transmission.timeout_count < PeerRoutes::kLastResortTimeoutCount) {
+    for (const Route& route : routes) {
+      if (route.is_in_other_cell && route.path.is_answering() &&
+          route.path.offers_gateway(*transmission.gateway_id)) {
+        return route.entry.proxy_id;
+      }
+    }
+  }
+  return transmission.proxy_id;
+}
+
 GatewayNameFrame make_gateway_name(const RouteTable& routes, const Transmission& transmission) {
   GatewayNameFrame name{.gateway_id = *transmission.gateway_id, .priority = transmission.priority};
   name.is_retransmission =

@@ -30,6 +30,10 @@ PeerRoutes select_message_routes(const RouteTable& routes, bool has_standby, boo
 // Returns false if the offers show that no first copy on `selected` can reach `gateway_id`.
 bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id);
 
+// Returns `transmission.proxy_id`, unless the flow has just left the cell of the gateway that may
+// have delivered the message, and a route there still works.
+ProxyId select_transmission_proxy(const RouteTable& routes, const Transmission& transmission);
+
 // Every copy of a message names the gateway of its first transmission (I13). Requires
 // transmission.gateway_id.
 GatewayNameFrame make_gateway_name(const RouteTable& routes, const Transmission& transmission);

@@ -72,7 +72,8 @@ void RouteTable::record_cell_change(ProxyId sender_id) {
   for (Route& route : std::span(routes_).subspan(listed_count_)) {
     if (route.entry.proxy_id == sender_id) continue;
     route.is_in_other_cell = true;
-    route.path = {.state = route.path.is_answering() ? Path::State::kMoved : Path::State::kClosed};
+    route.path = {.state = route.path.is_answering() ? Path::State::kMoved : Path::State::kClosed,
+                  .offer = route.path.offer};
   }
 }
 

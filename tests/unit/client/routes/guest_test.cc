@@ -145,6 +145,28 @@ TEST_F(GuestTest, GuestReturnsWithoutEverBeingUnreachable) {
   EXPECT_EQ(cluster_.connection_count, 1);
 }
 
+TEST_F(GuestTest, RetransmissionAtTheReturnGoesToTheGatewayThatMayHaveDelivered) {
+  set_home_running(false);
+  cluster_.run_for(5min);
+  const auto sum_home_counts = [&](int FakeCluster::Proxy::*member) {
+    int sum = 0;
+    for (const int index : cluster_.listed_indexes) sum += cluster_.proxies[index].*member;
+    return sum;
+  };
+  const int keepalive_count = sum_home_counts(&FakeCluster::Proxy::keepalive_count);
+  for (const int index : cluster_.listed_indexes)
+    FakeCluster::restart_proxy(cluster_.proxies[index]);
+  cluster_.run_until(
+      [&] { return sum_home_counts(&FakeCluster::Proxy::keepalive_count) > keepalive_count; }, 1h);
+  cluster_.is_gateway_acknowledging = false;
+  cluster_.submit_message(500);
+  cluster_.run_for(FakeCluster::kRtt);
+  cluster_.is_gateway_acknowledging = true;
+  cluster_.run_for(kSendTimeout);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(sum_home_counts(&FakeCluster::Proxy::fragment_count), 0);
+}
+
 TEST_F(GuestTest, LateAnswerOfTheHomeMovesNoGuest) {
   set_home_running(false);
   cluster_.run_for(5min);
