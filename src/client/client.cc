@@ -43,7 +43,7 @@ std::size_t hash_message(ByteView message) {
 // renewal's first attempt must come before the flow expires, and its success refills the budget.
 Priority select_handshake_priority(Flow* flow, std::uint32_t failure_count) {
   return flow == nullptr || (failure_count == 0 && flow->is_connected()) || flow->is_retired() ||
-                 flow->get_resumption_deadline() != kNoDeadline ||
+                 flow->get_replacement_deadline() != kNoDeadline ||
                  flow->get_paths().get_search().is_admitted()
              ? Priority::kPeriodic
              : Priority::kNeeded;
@@ -141,7 +141,7 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
                                       handshake_ip_version_, current_flow_.get());
   next_flow_->send_due_datagrams(now, sender_.get_pending_count() != 0);
   if (!current_flow_ || handshake_reason_ == HandshakeReason::kSilence ||
-      current_flow_->get_resumption_deadline() != kNoDeadline) {
+      current_flow_->get_replacement_deadline() != kNoDeadline) {
     promote_next_flow(now);
   }
 }
@@ -492,6 +492,12 @@ void Client::start_handshake(MonotonicTime now) {
 void Client::select_handshake_destinations(MonotonicTime now, HandshakeRequest& request) {
   Flow* const flow = get_newest_flow();
   const bool is_renewal = request.reason == HandshakeReason::kRenewal;
+  CellSelector* const cells = flow != nullptr ? flow->get_paths().find_cell_selector() : nullptr;
+  const auto partner_address = cells != nullptr ? cells->take_handshake_address() : std::nullopt;
+  if (partner_address && request.reason == HandshakeReason::kInitial) {
+    if (!homes_) homes_ = std::make_unique<HomeSelector>();
+    homes_->record_partner(*partner_address);
+  }
   std::vector<ConnectionAttempt> attempts;
   if (request.stops_at_verdict()) {
     request.home_scope = HomeScope::kThisCell;
@@ -532,7 +538,7 @@ void Client::record_homes(const FlowGrant& grant) {
 
 HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
   Flow* const flow = get_newest_flow();
-  if (flow == nullptr || flow->get_resumption_deadline() <= now) return HandshakeReason::kInitial;
+  if (flow == nullptr || flow->get_replacement_deadline() <= now) return HandshakeReason::kInitial;
   // A renewal's priority is for flows that work. After a mass outage it would cover every phone.
   if (flow->get_silence_deadline() > now) return HandshakeReason::kRenewal;
   return flow->get_paths().get_search().is_admitted() ? HandshakeReason::kSilence
@@ -609,7 +615,7 @@ MonotonicTime Client::get_handshake_deadline() const {
   const MonotonicTime due_at =
       flow == nullptr ? MonotonicTime{}
                       : std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
-                                  flow->get_resumption_deadline()});
+                                  flow->get_replacement_deadline()});
   const MonotonicTime allowed_at = std::max(handshake_allowed_at_, due_at);
   return budget_.get_spending_time(allowed_at,
                                    select_handshake_priority(flow, handshake_failure_count_),

@@ -71,7 +71,7 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     plaintext = open_datagram(derive_traffic_key(secret_, Direction::kDownlink, id_, header.epoch),
                               datagram, buffer);
   }
-  if (!plaintext) return DropReason::kAuthentication;
+  if (!plaintext) return receive_absence_notice(now, header, datagram, buffer);
 
   ByteReader reader(*plaintext);
   const std::uint64_t echo = reader.read_u64();
@@ -84,12 +84,13 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
     CellSelector* const cells = paths_.find_cell_selector();
     const bool is_probe_answer =
-        cells != nullptr && cells->record_resync(now, resync->proxy_id, header.epoch, echo);
+        cells != nullptr &&
+        cells->record_resync(now, resync->proxy_id, header.epoch, echo, /*has_record=*/true);
     if (!apply_resync(now, received.frames, header.epoch, echo, path)) {
       if (is_probe_answer) return ReceivedFrames{resync->proxy_id};
       return DropReason::kReplay;
     }
-    resumption_deadline_ = kNoDeadline;
+    replacement_deadline_ = kNoDeadline;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
     return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
   }
@@ -104,7 +105,7 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   }
   if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;
 
-  resumption_deadline_ = kNoDeadline;
+  replacement_deadline_ = kNoDeadline;
   received.proxy_id = route->entry.proxy_id;
   // The proxy has since received a later datagram, and challenged that too if necessary. So this
   // one neither starts a validation nor completes one.
@@ -128,6 +129,28 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
       paths_.get_carrier() != previous_carrier ||
       (!was_unavailable && find_frame<UnavailableFrame>(received.frames) != nullptr);
   return received;
+}
+
+// The partner has no secret of a flow whose record it lacks, but it can derive the renewal key.
+Result<ReceivedFrames, DropReason> Flow::receive_absence_notice(MonotonicTime now,
+                                                                const DatagramHeader& header,
+                                                                ByteView datagram,
+                                                                PlaintextBuffer& buffer) {
+  CellSelector* const cells = paths_.find_cell_selector();
+  if (cells == nullptr || !cells->awaits_answer()) return DropReason::kAuthentication;
+  const std::optional<ByteView> plaintext =
+      open_datagram(derive_traffic_key(derive_absence_secret(renewal_key_), Direction::kDownlink,
+                                       id_, header.epoch, sealer_.get_client_epoch()),
+                    datagram, buffer);
+  if (!plaintext) return DropReason::kAuthentication;
+  ByteReader reader(*plaintext);
+  const std::uint64_t echo = reader.read_u64();
+  const FrameList frames = read_frames(reader);
+  const auto* resync = find_frame<ResyncFrame>(frames);
+  if (!reader.is_valid() || resync == nullptr) return DropReason::kMalformed;
+  if (!cells->record_resync(now, resync->proxy_id, header.epoch, echo, /*has_record=*/false))
+    return DropReason::kReplay;
+  return ReceivedFrames{resync->proxy_id};
 }
 
 void Flow::send_fragment(MonotonicTime now, ProxyId proxy_id, const Frame& fragment,
@@ -172,11 +195,15 @@ bool Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
 bool Flow::try_move_to_other_cell(MonotonicTime now) {
   const std::optional<CellSelector::Answer> answer = paths_.take_cell_move(now);
   if (!answer) return false;
+  if (!answer->has_record) {
+    replacement_deadline_ = now;
+    return false;
+  }
   const RouteEntry& entry = answer->proxy;
   Route* route = routes_.find_route(entry.proxy_id);
   if (route == nullptr) route = &routes_.add_unlisted_route(entry);
   if (route->min_echo == 0 || route->entry.epoch != entry.epoch) open_epoch(*route, entry.epoch);
-  resumption_deadline_ = kNoDeadline;
+  replacement_deadline_ = kNoDeadline;
   paths_.move_to_cell(now, *route, answer->round_trip);
   return true;
 }

@@ -75,8 +75,9 @@ class Flow final : private PathOutput {
   // Returns whether a proxy holds a resumed flow's first acknowledgements until an answer arrives
   // that is on its way.
   [[nodiscard]] bool awaits_held_frames() const;
-  // Returns when to replace a resumed flow that no proxy has answered, or else kNoDeadline.
-  [[nodiscard]] MonotonicTime get_resumption_deadline() const { return resumption_deadline_; }
+  // Returns when to replace a flow that no proxy has answered since it was resumed, or since its
+  // partner cell lacked its record. Otherwise returns kNoDeadline.
+  [[nodiscard]] MonotonicTime get_replacement_deadline() const { return replacement_deadline_; }
   // Returns whether no proxy of the cell has release 0.4.0.
   [[nodiscard]] bool has_traffic_classes() const { return has_traffic_classes_; }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
@@ -100,6 +101,10 @@ class Flow final : private PathOutput {
   bool has_both_ip_versions(const Route& route) override;
 
   // flow.cc: epochs, addresses and datagrams.
+  Result<ReceivedFrames, DropReason> receive_absence_notice(MonotonicTime now,
+                                                            const DatagramHeader& header,
+                                                            ByteView datagram,
+                                                            PlaintextBuffer& buffer);
   void handle_frames(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   void record_other_cell(const OtherCellFrame& cell);
   bool try_move_to_other_cell(MonotonicTime now);
@@ -142,7 +147,7 @@ class Flow final : private PathOutput {
   DatagramSealer sealer_;
   std::uint32_t renewal_sequence_number_ = kMaxDatagramCountPerKey;
   ProxyId planner_id_{};  // Of the latest RoutePlanFrame.
-  MonotonicTime resumption_deadline_ = kNoDeadline;
+  MonotonicTime replacement_deadline_ = kNoDeadline;
   // Until then, a second process that takes the flow is running beside this one.
   MonotonicTime concurrent_use_deadline_ = MonotonicTime::min();
 

@@ -39,7 +39,7 @@ std::unique_ptr<Flow> Flow::resume_flow(const DeviceTime& now, const SavedFlow& 
   flow->renew_at_ = saved.renew_at;
   flow->is_time_confirmed_ = saved.is_time_confirmed(now);
   flow->has_traffic_classes_ = true;
-  flow->resumption_deadline_ =
+  flow->replacement_deadline_ =
       now.monotonic + random.generate_duration(kMinResumptionTimeout, kMaxResumptionTimeout);
   if (saved.other_cell) flow->record_other_cell(*saved.other_cell);
   if (options.has_tcp_fallback) flow->paths_.set_initial_carrier(saved.carrier);
@@ -101,7 +101,7 @@ void Flow::handle_sequence_floor(MonotonicTime now, ProxyId proxy_id,
 // A saved list is older than a grant's, so its proxies are likelier to have failed than the
 // carrier.
 bool Flow::try_remaining_routes() {
-  if (resumption_deadline_ == kNoDeadline || !paths_.get_search().is_silent()) return false;
+  if (replacement_deadline_ == kNoDeadline || !paths_.get_search().is_silent()) return false;
   bool has_requested = false;
   for (Route& route : routes_) {
     if (std::exchange(route.is_planned, true)) continue;

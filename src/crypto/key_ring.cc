@@ -66,15 +66,16 @@ Digest KeyRing::compute_tag(KeyPurpose purpose, std::initializer_list<ByteView> 
   return compute_hmac(*find_key(get_active_key_id(), purpose), parts);
 }
 
-const SecretKey* KeyRing::find_tag_key(KeyPurpose purpose, std::initializer_list<ByteView> parts,
-                                       ByteView tag) const {
+std::optional<KeyId> KeyRing::find_tag_key(KeyPurpose purpose,
+                                           std::initializer_list<ByteView> parts,
+                                           ByteView tag) const {
   SIGEDGE_CHECK(!tag.empty() && tag.size() <= sizeof(Digest));
   for (const PurposeKeys& entry : entries_) {
     const SecretKey* key = find_key(entry.id, purpose);
     const Digest expected = compute_hmac(*key, parts);
-    if (is_equal_in_constant_time(ByteView(expected).first(tag.size()), tag)) return key;
+    if (is_equal_in_constant_time(ByteView(expected).first(tag.size()), tag)) return entry.id;
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace sigedge

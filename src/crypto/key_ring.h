@@ -67,12 +67,12 @@ class KeyRing {
   // checked that `tag` has the size that its format requires.
   [[nodiscard]] bool verify_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts,
                                 ByteView tag) const {
-    return find_tag_key(purpose, parts, tag) != nullptr;
+    return find_tag_key(purpose, parts, tag).has_value();
   }
-  // Like verify_tag(), but returns that key, or nullptr.
-  [[nodiscard]] const SecretKey* find_tag_key(KeyPurpose purpose,
-                                              std::initializer_list<ByteView> parts,
-                                              ByteView tag) const;
+  // Like verify_tag(), but returns the ID of that key.
+  [[nodiscard]] std::optional<KeyId> find_tag_key(KeyPurpose purpose,
+                                                  std::initializer_list<ByteView> parts,
+                                                  ByteView tag) const;
 
  private:
   KeyRing() = default;

@@ -20,13 +20,6 @@ ByteArray<4> encode_slot(CreationSlot slot) {
   return bytes;
 }
 
-const SecretKey* find_issuing_key(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now) {
-  const ByteView bytes = flow_id.bytes;
-  return key_ring.find_tag_key(
-      KeyPurpose::kFlowId, {encode_slot(get_creation_slot(flow_id, now)), bytes.first(kTagOffset)},
-      bytes.subspan(kTagOffset));
-}
-
 }  // namespace
 
 FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, ClusterTime now,
@@ -49,14 +42,23 @@ FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, Clu
   return flow_id;
 }
 
+std::optional<KeyId> find_issuing_key(const KeyRing& key_ring, const FlowId& flow_id,
+                                      ClusterTime now) {
+  const ByteView bytes = flow_id.bytes;
+  return key_ring.find_tag_key(
+      KeyPurpose::kFlowId, {encode_slot(get_creation_slot(flow_id, now)), bytes.first(kTagOffset)},
+      bytes.subspan(kTagOffset));
+}
+
 bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now) {
-  return find_issuing_key(key_ring, flow_id, now) != nullptr;
+  return find_issuing_key(key_ring, flow_id, now).has_value();
 }
 
 std::optional<IdentityTag> decode_identity_tag(const KeyRing& key_ring, const FlowId& flow_id,
                                                ClusterTime now) {
-  const SecretKey* key = find_issuing_key(key_ring, flow_id, now);
-  if (key == nullptr) return std::nullopt;
+  const std::optional<KeyId> key_id = find_issuing_key(key_ring, flow_id, now);
+  if (!key_id) return std::nullopt;
+  const SecretKey* key = key_ring.find_key(*key_id, KeyPurpose::kFlowId);
   const Digest mask = compute_hmac(*key, {encode_slot(get_creation_slot(flow_id, now)),
                                           ByteView(flow_id.bytes).first(kIdentityTagOffset)});
   std::uint32_t value = 0;

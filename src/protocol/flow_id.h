@@ -31,7 +31,9 @@ FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, Clu
 // probability 2^-24 per key, and then costs one store read.
 [[nodiscard]] bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now);
 
-// Returns nothing unless verify_flow_id() holds.
+// These return nothing unless verify_flow_id() holds.
+std::optional<KeyId> find_issuing_key(const KeyRing& key_ring, const FlowId& flow_id,
+                                      ClusterTime now);
 std::optional<IdentityTag> decode_identity_tag(const KeyRing& key_ring, const FlowId& flow_id,
                                                ClusterTime now);
 

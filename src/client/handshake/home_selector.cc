@@ -25,6 +25,11 @@ bool HomeSelector::record_redirect(HomeList homes) {
   return true;
 }
 
+void HomeSelector::record_partner(const SocketAddress& address) {
+  targets_ = {Home{.addresses = {address}}};
+  needs_list_ = false;
+}
+
 void HomeSelector::record_connection(std::size_t index) {
   winner_index_ = index;
   if (!has_routes_) region_id_ = attempts_[index].region_id;

@@ -18,6 +18,8 @@ class HomeSelector {
   void record_grant(HomeList homes);
   // Returns false if the running handshake allowed no redirect.
   bool record_redirect(HomeList homes);
+  // The home is lost, and the next handshake goes to its partner's proxy at `address`.
+  void record_partner(const SocketAddress& address);
   // `index` is one of the latest race.
   void record_connection(std::size_t index);
   void record_failure(bool is_overload);
@@ -49,7 +51,7 @@ class HomeSelector {
   HomeList homes_;
   RegionId region_id_;  // Of the flow, or without a working one, of the latest connection.
   RegionId avoided_id_;
-  HomeList targets_;  // Of a redirect that answered HomeScope::kThisRegion.
+  HomeList targets_;  // The partner, or those of a redirect that answered HomeScope::kThisRegion.
 
   // Of the running or latest handshake.
   std::vector<Attempt> attempts_;

@@ -20,13 +20,16 @@ TrafficClass select_probe_class(bool is_in_call, bool has_pending_messages) {
 }  // namespace
 
 bool CellSelector::record_resync(MonotonicTime now, ProxyId proxy_id, const Epoch& epoch,
-                                 std::uint64_t trigger) {
+                                 std::uint64_t trigger, bool has_record) {
   auto* const probe = std::ranges::find(probes_, trigger, &Probe::sequence_number);
   if (trigger == 0 || probe == probes_.end()) return false;
   probe->sequence_number = 0;
   const bool is_late = is_returning_ && now - probe->sent_at > kMaxReturnRoundTrip;
-  if (!answer_ && !is_late)
-    answer_ = {{proxy_id, cell_.proxies[probe - probes_.begin()], epoch}, now - probe->sent_at};
+  if (!is_late && (!answer_ || !answer_->has_record)) {
+    answer_ = {{proxy_id, cell_.proxies[probe - probes_.begin()], epoch},
+               now - probe->sent_at,
+               has_record};
+  }
   return true;
 }
 
@@ -72,7 +75,9 @@ std::optional<CellSelector::Answer> CellSelector::take_move(MonotonicTime now, b
   move_at_ = kNoDeadline;
   probes_ = {};
   const std::optional<Answer> answer = std::exchange(answer_, std::nullopt);
-  return is_cell_down || is_returning_ ? answer : std::nullopt;
+  if (!is_cell_down && !(is_returning_ && answer->has_record)) return std::nullopt;
+  if (!answer->has_record) handshake_address_ = answer->proxy.address;
+  return answer;
 }
 
 void CellSelector::send_probe(PathContext& context, Carrier carrier, TrafficClass traffic_class) {

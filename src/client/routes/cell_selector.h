@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "client/routes/path_output.h"
 #include "protocol/limits.h"
@@ -24,18 +25,26 @@ class CellSelector {
   struct Answer {
     RouteEntry proxy;
     Duration round_trip{};
+    bool has_record = true;
   };
 
   // `phase`, in [0, 1), spreads the returns of guests that arrived together.
   CellSelector(OtherCellFrame cell, double phase) : cell_(std::move(cell)), phase_(phase) {}
 
   // Returns false unless the resync from `proxy_id` answers a probe. Each probe counts once.
-  bool record_resync(MonotonicTime now, ProxyId proxy_id, const Epoch& epoch,
-                     std::uint64_t trigger);
+  bool record_resync(MonotonicTime now, ProxyId proxy_id, const Epoch& epoch, std::uint64_t trigger,
+                     bool has_record);
   void send_due_probes(PathContext& context, const Inputs& inputs);
-  // Returns the proxy of the other cell that the flow moves to now, if any.
+  // Returns the proxy of the other cell that the phone moves to now, if any.
   std::optional<Answer> take_move(MonotonicTime now, bool is_cell_down);
+  // Returns the address of the latest such proxy that lacked the record, once.
+  std::optional<SocketAddress> take_handshake_address() {
+    return std::exchange(handshake_address_, std::nullopt);
+  }
 
+  [[nodiscard]] bool awaits_answer() const {
+    return std::ranges::any_of(probes_, std::identity(), &Probe::sequence_number);
+  }
   [[nodiscard]] const OtherCellFrame& get_other_cell() const { return cell_; }
 
  private:
@@ -58,6 +67,7 @@ class CellSelector {
   bool is_returning_ = false;  // The latest probe was a guest's whose routes worked.
   std::optional<Answer> answer_;
   MonotonicTime move_at_ = kNoDeadline;  // Unless the flow's own cell answers by then.
+  std::optional<SocketAddress> handshake_address_;
 };
 
 }  // namespace sigedge::client

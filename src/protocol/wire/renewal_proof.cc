@@ -5,15 +5,19 @@ namespace {
 
 constexpr Duration kMaxProofAge = 10s;
 
-RenewalKey derive_flow_renewal_key(const KeyRing& key_ring, KeyId key_id, const FlowId& flow_id) {
+}  // namespace
+
+RenewalKey derive_renewal_key(const KeyRing& key_ring, KeyId key_id, const FlowId& flow_id) {
   return derive_key<RenewalKey>(*key_ring.find_key(key_id, KeyPurpose::kRenewal), "renewal",
                                 flow_id.bytes);
 }
 
-}  // namespace
-
 RenewalKey derive_renewal_key(const KeyRing& key_ring, const FlowId& flow_id) {
-  return derive_flow_renewal_key(key_ring, key_ring.get_active_key_id(), flow_id);
+  return derive_renewal_key(key_ring, key_ring.get_active_key_id(), flow_id);
+}
+
+SecretKey derive_absence_secret(const RenewalKey& key) {
+  return derive_key<SecretKey>(key, "absence");
 }
 
 Preamble make_renewal_preamble(const FlowId& flow_id, const RenewalKey& key, ClusterTime now) {
@@ -32,7 +36,7 @@ std::optional<KeyId> verify_renewal_preamble(const KeyRing& key_ring, const Prea
     return std::nullopt;
   }
   for (const KeyId key_id : key_ring.get_key_ids()) {
-    const RenewalKey key = derive_flow_renewal_key(key_ring, key_id, preamble.flow_id);
+    const RenewalKey key = derive_renewal_key(key_ring, key_id, preamble.flow_id);
     if (is_equal_in_constant_time(
             make_renewal_preamble(preamble.flow_id, key, preamble.sent_at).proof, preamble.proof)) {
       return key_id;

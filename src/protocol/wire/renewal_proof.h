@@ -7,7 +7,12 @@
 
 namespace sigedge {
 
+RenewalKey derive_renewal_key(const KeyRing& key_ring, KeyId key_id, const FlowId& flow_id);
+// For the active key.
 RenewalKey derive_renewal_key(const KeyRing& key_ring, const FlowId& flow_id);
+
+// Replaces the flow's secret in the resync of a partner cell that lacks the flow's record.
+SecretKey derive_absence_secret(const RenewalKey& key);
 
 Preamble make_renewal_preamble(const FlowId& flow_id, const RenewalKey& key, ClusterTime now);
 

@@ -88,9 +88,10 @@ void Worker::finish_load(const SealedRecord& sealed) {
 void Worker::handle_read_failure(MonotonicTime now, const FlowId& flow_id, ReadFailure failure) {
   advance_time(now);
   const bool is_absent = failure == ReadFailure::kAbsent;
+  const std::vector<HeldDatagram> datagrams = load_queue_.finish_load(flow_id).datagrams;
+  count_drop(is_absent ? DropReason::kUnknownFlow : DropReason::kStoreTimeout, datagrams.size());
   if (is_absent) load_queue_.mark_unusable(flow_id);
-  count_drop(is_absent ? DropReason::kUnknownFlow : DropReason::kStoreTimeout,
-             load_queue_.finish_load(flow_id).datagrams.size());
+  if (is_absent && !datagrams.empty()) report_missing_copy(datagrams.back());
   start_reads();
 }
 

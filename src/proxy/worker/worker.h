@@ -124,7 +124,7 @@ class Worker {
   void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                    const FrameList& frames);
   // Seals for the process that sent `trigger`, which need not be the flow's current one.
-  void send_reply(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger,
+  void send_reply(const SecretKey& secret, const PhonePath& path, const DatagramHeader& trigger,
                   const FrameList& frames);
   void send_encoded_frame(const Flow& flow, ByteView frame);
   void send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext);
@@ -178,6 +178,8 @@ class Worker {
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   void use_restored_hint(const EndpointId& endpoint, ByteView frame);
   void send_resync(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger);
+  // Tells a guest that this cell lacks its record.
+  void report_missing_copy(const HeldDatagram& probe);
   void send_prompt(const Flow& flow, const PhonePath& path);
 
   const WorkerOptions options_;

@@ -136,13 +136,13 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
           ? ClientEpochTable::try_accept_current(flow, header.sequence_number)
           : client_epochs_.try_accept_other(flow, header.client_epoch, header.sequence_number);
   if (acceptance == Acceptance::kBelowFloor) {
-    send_reply(flow, source, header, {SequenceFloorFrame{client_epochs_.get_highest(flow)}});
+    send_reply(flow.secret, source, header, {SequenceFloorFrame{client_epochs_.get_highest(flow)}});
   }
   if (acceptance < Acceptance::kCandidate) return count_drop(DropReason::kReplay);
   flow.epoch_number = epoch_number_;
   if (flow.key_state == KeyState::kRemoved) {
     if (find_frame<CloseFrame>(frames) != nullptr) return evict_flow(flow, "key removed");
-    send_reply(flow, source, header, {RenewFrame{}});
+    send_reply(flow.secret, source, header, {RenewFrame{}});
     return count_drop(DropReason::kRevoked);
   }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
@@ -438,14 +438,15 @@ void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t 
   send_plaintext(flow, path, plaintext);
 }
 
-void Worker::send_reply(const Flow& flow, const PhonePath& path, const DatagramHeader& trigger,
-                        const FrameList& frames) {
+void Worker::send_reply(const SecretKey& secret, const PhonePath& path,
+                        const DatagramHeader& trigger, const FrameList& frames) {
   PlaintextBuffer plaintext_buffer;
   const ByteView plaintext = encode_plaintext(trigger.sequence_number, frames, plaintext_buffer);
-  const AeadKey key = key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_,
+  const AeadKey key = key_deriver_.derive_key(secret, Direction::kDownlink, trigger.flow_id, epoch_,
                                               trigger.client_epoch);
   DatagramBuffer buffer;
-  output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
+  output_.send_datagram(path,
+                        sealer_.seal_datagram(key, trigger.flow_id, epoch_, plaintext, buffer));
 }
 
 void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {

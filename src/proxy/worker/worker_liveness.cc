@@ -34,7 +34,7 @@ bool Worker::handle_candidate_frames(Flow& flow, const DatagramHeader& header,
     // No path is validated for the candidate, even if it has its predecessor's address.
     answer_keepalive(flow, PhonePath{}, frames, /*is_new_path=*/true, reply);
   }
-  if (!reply.empty()) send_reply(flow, source, header, reply);
+  if (!reply.empty()) send_reply(flow.secret, source, header, reply);
   return false;
 }
 

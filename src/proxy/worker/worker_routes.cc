@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/wire/renewal_proof.h"
 #include "proxy/worker/worker.h"
 
 namespace sigedge::proxy {
@@ -184,7 +185,21 @@ void Worker::send_resync(const Flow& flow, const PhonePath& path, const Datagram
   if (const auto self = members.find(proxy_id_); self != members.end()) {
     frames.emplace_back(ProxyAddressFrame{self->second.select_address(path.address.ip.is_ipv4())});
   }
-  send_reply(flow, path, trigger, frames);
+  send_reply(flow.secret, path, trigger, frames);
+}
+
+// `probe` cannot be authenticated, so it gets one reply for each read, of under twice its size
+// (I7).
+void Worker::report_missing_copy(const HeldDatagram& probe) {
+  const DatagramHeader header = *decode_datagram_header(probe.bytes);
+  const KeyRing& key_ring = *view_.key_ring;
+  const std::optional<KeyId> key_id = find_issuing_key(key_ring, header.flow_id, cluster_time_);
+  if (header.epoch != Epoch{} || !key_id ||
+      get_key_cell(*key_id) == view_.other_cells->get_local_id()) {
+    return;
+  }
+  send_reply(derive_absence_secret(derive_renewal_key(key_ring, *key_id, header.flow_id)),
+             probe.source, header, {ResyncFrame{proxy_id_}});
 }
 
 // A phone answers any authentic datagram under an epoch that it lacks with keepalives. The alert

@@ -1,5 +1,6 @@
 #include "simulator/checks/datagram_checker.h"
 
+#include "protocol/wire/renewal_proof.h"
 #include "protocol/wire/trunk_messages.h"
 #include "proxy/worker/worker.h"
 #include "simulator/world.h"
@@ -25,6 +26,7 @@ bool has_validation_flag(const Datagram& datagram) {
 void DatagramChecker::record_flow(const FlowGrant& grant, const SecretKey& secret,
                                   const Host& phone, const IpAddress& handshake_ip) {
   flows_[grant.flow_id] = {.secret = secret,
+                           .absence_secret = derive_absence_secret(grant.renewal_key),
                            .phone = &phone,
                            .handshake_ip = handshake_ip,
                            .address_token = grant.extension->address_token,
@@ -50,9 +52,16 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
 
   PlaintextBuffer buffer;
   std::optional<ByteView> plaintext;
+  bool is_absence_notice = false;
   for (const ClientEpoch client_epoch : flow.client_epochs) {
     if (direction == Direction::kDownlink) header->client_epoch = client_epoch;
     plaintext = open_datagram(get_key(*header), bytes, buffer);
+    if (!plaintext && direction == Direction::kDownlink) {
+      plaintext = open_datagram(derive_traffic_key(flow.absence_secret, direction, header->flow_id,
+                                                   header->epoch, client_epoch),
+                                bytes, buffer);
+      is_absence_notice = plaintext.has_value();
+    }
     if (plaintext) break;
   }
   auto datagram =
@@ -66,6 +75,11 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
   datagram->frames = read_frames(reader);
   if (!plaintext || !reader.is_valid()) {
     throw Violation("protocol", "datagram {} cannot be decoded", encode_hex(bytes));
+  }
+  if (is_absence_notice) {
+    if (datagram->frames.size() != 1 || find_frame<ResyncFrame>(datagram->frames) == nullptr)
+      throw Violation("P4", "datagram {} has no flow's key, and is no resync", encode_hex(bytes));
+    world_.count_event("notice of a missing copy");
   }
   return datagram;
 }

@@ -53,6 +53,7 @@ class DatagramChecker {
 
   struct FlowHistory {
     SecretKey secret;
+    SecretKey absence_secret;
     const Host* phone = nullptr;
     IpAddress handshake_ip;
     std::uint64_t address_token = 0;

@@ -1,5 +1,7 @@
 #include "unit/client/fake_cluster.h"
 
+#include "protocol/wire/renewal_proof.h"
+
 namespace sigedge::client {
 
 FakeCluster::FakeCluster() {
@@ -150,11 +152,20 @@ void FakeCluster::start_handshake(const HandshakeRequest& request) {
     } else {
       flow_id_.bytes[0] = ++handshake_count;
       for (Proxy& proxy : proxies) proxy.has_record = true;
+      const bool is_in_partner =
+          find_reachable_proxy(request.proxy_address)->planned_indexes == partner_indexes;
       FlowGrant grant{.flow_id = flow_id_,
                       .issued_at = get_cluster_time(),
                       .expires_at = get_cluster_time() + kMaxFlowLifetime,
                       .keepalive = keepalive_policy,
-                      .routes = make_route_list(get_ip_version(request.proxy_address))};
+                      .routes = make_route_list(is_in_partner ? partner_indexes : listed_indexes,
+                                                get_ip_version(request.proxy_address))};
+      // The cells exchange their roles.
+      if (is_in_partner) {
+        for (const int index : partner_indexes) proxies[index].planned_indexes.reset();
+        std::swap(listed_indexes, partner_indexes);
+        for (const int index : partner_indexes) proxies[index].planned_indexes = partner_indexes;
+      }
       if (has_address_tokens) grant.extension = {.address_token = 1};
       client_.handle_handshake_success(get_time(), grant, {});
     }
@@ -175,11 +186,14 @@ void FakeCluster::run_timers() {
 
 void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram) {
   const DatagramHeader header = decode_datagram_header(datagram).value();
-  if (!proxy.has_record || header.flow_id != flow_id_) return;
+  if (header.flow_id != flow_id_) return;
+  const bool is_in_partner = proxy.planned_indexes == partner_indexes;
+  if (!proxy.has_record && !(is_in_partner && header.epoch == Epoch{})) return;
   if (!has_planner && header.traffic_class != TrafficClass::kOrdinary) return;
   proxy.traffic_class = header.traffic_class;
   if (header.epoch != proxy.epoch) {
-    return send_downlink(proxy, source, header.sequence_number, {ResyncFrame{proxy.id}});
+    return send_downlink(proxy, source, header.sequence_number, {ResyncFrame{proxy.id}},
+                         proxy.has_record ? SecretKey() : derive_absence_secret({}));
   }
   PlaintextBuffer buffer;
   const AeadKey key = derive_traffic_key({}, Direction::kUplink, flow_id_, header.epoch);
@@ -280,13 +294,13 @@ void FakeCluster::add_plan(const Proxy& proxy, IpVersion ip_version, const Frame
 }
 
 void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
-                                const FrameList& frames) {
+                                const FrameList& frames, const SecretKey& secret) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
   writer.write_u64(echo);
   for (const Frame& frame : frames) write_frame(writer, frame);
   DatagramBuffer buffer;
-  const AeadKey key = derive_traffic_key({}, Direction::kDownlink, flow_id_, proxy.epoch);
+  const AeadKey key = derive_traffic_key(secret, Direction::kDownlink, flow_id_, proxy.epoch);
   const ByteView datagram = sealer_.seal_datagram(key, flow_id_, proxy.epoch, plaintext, buffer);
   if (path.transport == Transport::kUdp && datagram.size() > max_downlink_size) return;
   latest_downlink_datagram = copy_bytes(datagram);

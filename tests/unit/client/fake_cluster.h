@@ -139,7 +139,7 @@ class FakeCluster : private ClientOutput {
   [[nodiscard]] RouteList make_route_list(const std::vector<int>& indexes,
                                           IpVersion ip_version) const;
   void send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
-                     const FrameList& frames);
+                     const FrameList& frames, const SecretKey& secret = {});
   Proxy* find_reachable_proxy(const SocketAddress& address);
   [[nodiscard]] MonotonicTime get_time() const { return MonotonicTime(scheduler_.get_time() + 1h); }
 

@@ -68,15 +68,44 @@ TEST(GuestClockTest, PendingMessageReachesAPartnerWhoseClockDiffersByAboutItsTim
   }
 }
 
-// Expected to fail: a partner cannot say that it lacks a record, and the budget cannot pay for an
-// earlier admission check.
-TEST_F(GuestTest, UncopiedFlowIsReplacedWithinASipTransaction) {
-  for (FakeCluster::Proxy& proxy : cluster_.proxies) proxy.has_record = false;
-  set_home_running(false);
-  cluster_.submit_message(500);
-  const Duration delay = cluster_.run_until([&] { return cluster_.handshake_count == 2; });
-  EXPECT_LT(delay, 5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 32s), "delay");
+// Returns how long a phone needs whose home fails at `phase` of a round, before it has copied the
+// record: until the acknowledgement of a message or, if `is_idle`, until it has a route.
+Duration replace_uncopied_flow(Duration phase, bool is_idle) {
+  FakeCluster cluster;
+  cluster.add_partner_cell();
+  cluster.refuses_connections = false;
+  cluster.connect_phone();
+  cluster.run_for(phase);
+  for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.has_record = false;
+  for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+  const Duration delay = is_idle ? cluster.run_until([&] {
+    return cluster.handshake_count == 2 && cluster.get_status().answering_route_count != 0;
+  })
+                                 : cluster.send_message();
+  EXPECT_EQ(cluster.connection_count, 2);
+  return delay;
+}
+
+TEST(UncopiedFlowTest, IsReplacedInThePartnerWithinTheBoundsOfAGuest) {
+  for (Duration phase = 0s; phase < 4 * kGuestInterval; phase += 1700ms) {
+    EXPECT_LT(replace_uncopied_flow(phase, /*is_idle=*/false), timing::kMaxTakeoverDelay)
+        << phase / 1ms;
+    EXPECT_LT(replace_uncopied_flow(phase, /*is_idle=*/true),
+              kGuestInterval + timing::kMaxTakeoverDelay)
+        << phase / 1ms;
+  }
+}
+
+TEST_F(GuestTest, OutageOfThePhonesLinkReplacesNoUncopiedFlow) {
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].has_record = false;
+  for (Duration outage = 1s; outage < 50s; outage += 1300ms) {
+    cluster_.has_ipv4 = false;
+    if (outage / 1s % 2 == 0) cluster_.submit_message(500);
+    cluster_.run_for(outage);
+    cluster_.has_ipv4 = true;
+    cluster_.run_for(5min);
+    ASSERT_EQ(cluster_.handshake_count, 1) << outage / 1ms;
+  }
 }
 
 TEST_F(GuestTest, IdlePhoneIsReachableWithinAnIntervalAndTheTakeoverBound) {

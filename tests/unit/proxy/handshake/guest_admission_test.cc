@@ -1,5 +1,6 @@
 // What a proxy tells a phone about its other cell, and which guests it admits.
 
+#include "protocol/wire/renewal_proof.h"
 #include "unit/proxy/worker_fixture.h"
 
 namespace sigedge::proxy {
@@ -28,11 +29,28 @@ class GuestAdmissionTest : public WorkerTest {
     return replies_.back();
   }
 
-  bool is_discovery_read(TrafficClass traffic_class) {
-    replace_phone("guest");
+  Bytes make_discovery(TrafficClass traffic_class = TrafficClass::kPathCheck) {
     Bytes discovery = seal_frames({KeepaliveFrame{}}, traffic_class);
     std::fill_n(&discovery[kDatagramFlowIdOffset + FlowId::kSize], Epoch::kSize, 0);
-    worker_->handle_datagram(now_, kFirstPath, discovery);
+    return discovery;
+  }
+
+  // Returns the number of replies to three copies of a new flow's datagram.
+  std::size_t fail_read(bool is_discovery, ReadFailure failure) {
+    replace_phone("guest");
+    record_.secret = derive_absence_secret(derive_renewal_key(*view_.key_ring, record_.flow_id));
+    const Bytes datagram = is_discovery ? make_discovery() : seal_frame(KeepaliveFrame{});
+    replies_.clear();
+    worker_->handle_datagram(now_, kFirstPath, datagram);
+    worker_->handle_datagram(now_, kSecondPath, datagram);
+    worker_->handle_read_failure(now_, record_.flow_id, failure);
+    worker_->handle_datagram(now_, kFirstPath, datagram);
+    return replies_.size();
+  }
+
+  bool is_discovery_read(TrafficClass traffic_class) {
+    replace_phone("guest");
+    worker_->handle_datagram(now_, kFirstPath, make_discovery(traffic_class));
     const bool is_read = is_reading_;
     finish_read();
     return is_read;
@@ -43,6 +61,16 @@ TEST_F(GuestAdmissionTest, GuestIsToldItsHome) {
   set_ring_of_cells(2);
   validate_first_path();
   EXPECT_EQ(request_plan(7).get_frame<OtherCellFrame>(), (OtherCellFrame{true, {{.port = 0}}}));
+}
+
+TEST_F(GuestAdmissionTest, OnlyAGuestsDiscoveryLearnsThatItsRecordIsAbsent) {
+  set_ring_of_cells(2);
+  ASSERT_EQ(fail_read(/*is_discovery=*/true, ReadFailure::kAbsent), 1);
+  EXPECT_TRUE(replies_.back().get_frame<ResyncFrame>());
+  EXPECT_EQ(fail_read(/*is_discovery=*/true, ReadFailure::kUnavailable), 0);
+  EXPECT_EQ(fail_read(/*is_discovery=*/false, ReadFailure::kAbsent), 0);
+  set_cluster_keys({{kKeyIdsPerCell + 1}});
+  EXPECT_EQ(fail_read(/*is_discovery=*/true, ReadFailure::kAbsent), 0);
 }
 
 TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
