@@ -4,7 +4,8 @@ namespace sigedge::store {
 namespace {
 
 service::Counter& add_read_counter(service::MetricsRegistry& registry, const char* result) {
-  return registry.add_counter("sigedge_store_reads_total", "Records that clients asked for.",
+  return registry.add_counter("sigedge_store_reads_total",
+                              "Records that proxies and other stores asked for.",
                               {{"result", result}});
 }
 

@@ -18,15 +18,16 @@ constexpr Duration kComparisonInterval = 5s;
 }  // namespace
 
 CopySender::CopySender(MonotonicTime now, std::string own_name, CellId home, PartnerCell partner,
-                       const Storage& storage, const DigestTree& digests,
-                       const StoreLinks& peer_links, LinkOutput& partner_output)
+                       const Storage& storage, const DigestTree& digests, StoreLinks& peer_links,
+                       LinkOutput& partner_output)
     : own_name_(std::move(own_name)),
       home_(home),
       partner_(std::move(partner)),
       storage_(storage),
       digests_(digests),
       peer_links_(peer_links),
-      links_("", kPartnerStatusInterval, partner_output, *this) {
+      links_("", kPartnerStatusInterval, partner_output, *this),
+      write_tracker_(partner_.id, peer_links) {
   copied_until_.fill(now - kMaxFlowLifetime);
   connect_to_seeds(now);
 }
@@ -48,8 +49,10 @@ void CopySender::add_records(MonotonicTime now, const std::vector<SealedRecord>&
   }
 }
 
-void CopySender::handle_peer_status(MonotonicTime requested_at, const CopyStatus& status) {
+void CopySender::handle_peer_status(MonotonicTime requested_at, NodeIndex node,
+                                    const CopyStatus& status) {
   if (status.partner != partner_.id) return;
+  write_tracker_.handle_peer_status(requested_at, node, status);
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
     if (status.assigned[index] && !assigned_[index])
       copied_until_[index] = requested_at - status.lag;
@@ -62,13 +65,14 @@ void CopySender::handle_tick(MonotonicTime now, ClusterTime time, const Partitio
   assign_partitions(now, caught_up);
   advance_session(now);
   advance_stream(now);
+  write_tracker_.check_writes(now, copied_until_, synced_);
 }
 
 CopyProgress CopySender::get_progress() const {
-  return {partner_.id, eligible_, assigned_, get_copied_until(assigned_)};
+  return {partner_.id, eligible_, assigned_, get_stream_position(assigned_)};
 }
 
-MonotonicTime CopySender::get_copied_until(const PartitionSet& partitions) const {
+MonotonicTime CopySender::get_stream_position(const PartitionSet& partitions) const {
   MonotonicTime earliest = kNoDeadline;
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
     if (partitions[index]) earliest = std::min(earliest, copied_until_[index]);

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "store/copies/copy_session.h"
-#include "store/protocol/store_links.h"
+#include "store/copies/write_tracker.h"
 #include "store/replica/query.h"
 
 namespace sigedge::store {
@@ -24,25 +24,29 @@ class CopySender final : private LinkObserver {
   // `digests` and `peer_links` are those of the replica `own_name` in the cell `home`. The
   // references must outlive the sender.
   CopySender(MonotonicTime now, std::string own_name, CellId home, PartnerCell partner,
-             const Storage& storage, const DigestTree& digests, const StoreLinks& peer_links,
+             const Storage& storage, const DigestTree& digests, StoreLinks& peer_links,
              LinkOutput& partner_output);
 
   // Call it before destroying a sender whose `partner_output` stays in use.
   void close_connections(MonotonicTime now);
   // `records` have just reached the disk.
   void add_records(MonotonicTime now, const std::vector<SealedRecord>& records);
-  // `status` is from a store of this cell.
-  void handle_peer_status(MonotonicTime requested_at, const CopyStatus& status);
+  // `status` is from the store `node` of this cell.
+  void handle_peer_status(MonotonicTime requested_at, NodeIndex node, const CopyStatus& status);
   // Call it periodically. `caught_up` has the partitions of which the replica is a current and
   // caught-up one.
   void handle_tick(MonotonicTime now, ClusterTime time, const PartitionSet& caught_up);
 
   // Receives the events of the connections that `partner_output` opens.
   [[nodiscard]] StoreLinks& get_links() { return links_; }
+  [[nodiscard]] WriteTracker& get_write_tracker() { return write_tracker_; }
   [[nodiscard]] const PartnerCell& get_partner() const { return partner_; }
   [[nodiscard]] CopyProgress get_progress() const;
-  // The partner has every record of `partitions` that their senders had at the returned time.
-  [[nodiscard]] MonotonicTime get_copied_until(const PartitionSet& partitions) const;
+  // The partner has every record that this replica had acknowledged at the returned time, or that
+  // the senders of `partitions` had then.
+  [[nodiscard]] MonotonicTime get_copied_until(const PartitionSet& partitions) const {
+    return std::min(get_stream_position(partitions), write_tracker_.get_oldest_write_time());
+  }
   // Returns the number of records that were sent since the previous call.
   std::uint64_t take_sent_record_count() { return std::exchange(sent_record_count_, 0); }
 
@@ -62,6 +66,7 @@ class CopySender final : private LinkObserver {
     return std::nullopt;
   }
 
+  [[nodiscard]] MonotonicTime get_stream_position(const PartitionSet& partitions) const;
   void connect_to_seeds(MonotonicTime now);
   // Returns the partitions for which the partner's store `node` acknowledges writes.
   [[nodiscard]] PartitionSet get_writable_partitions(NodeIndex node) const;
@@ -81,6 +86,7 @@ class CopySender final : private LinkObserver {
   const DigestTree& digests_;
   const StoreLinks& peer_links_;
   StoreLinks links_;
+  WriteTracker write_tracker_;
   ClusterTime time_;  // As of the latest tick.
   RequestId next_request_id_ = 1;
   std::uint64_t sent_record_count_ = 0;

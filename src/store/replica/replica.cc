@@ -221,7 +221,9 @@ void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply)
     if (synchronizer_.needs_saved_map_version(node))
       links_.send_request(now, node, SavedMapRequest{});
     if (copy_sender_ && status->copy_status)
-      copy_sender_->handle_peer_status(reply.request_sent_at, *status->copy_status);
+      copy_sender_->handle_peer_status(reply.request_sent_at, node, *status->copy_status);
+  } else if (const auto* read = std::get_if<ReadReply>(&reply.body)) {
+    if (copy_sender_) copy_sender_->get_write_tracker().handle_read_reply(now, node, *read);
   } else if (const auto* written = std::get_if<WriteReply>(&reply.body)) {
     copy_receiver_.handle_reply(links_.get_map()->nodes[node].name, *written);
   }
@@ -239,6 +241,7 @@ void Replica::write_records(std::uint64_t map_version, WriteRequest write,
     std::size_t result_index;
     bool may_acknowledge;
     bool is_guest;
+    FlowId flow_id;
   };
   const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet held =
@@ -256,7 +259,7 @@ void Replica::write_records(std::uint64_t map_version, WriteRequest write,
     admitted_home = home;
     // A replica that is catching up stores new records too, or it would fall behind again.
     accepted.push_back({index, snapshot_.status.serving[partition_index] && is_map_confirmed(),
-                        home != options_.cell});
+                        home != options_.cell, write.records[index].flow_id});
     records.push_back(std::move(write.records[index]));
   }
   queue_.commit_changes(
@@ -264,9 +267,11 @@ void Replica::write_records(std::uint64_t map_version, WriteRequest write,
        accepted = std::move(accepted),
        insertions = queue_.insert_records(std::move(records))](bool is_durable) mutable {
         for (std::size_t index = 0; index < accepted.size(); ++index) {
-          const auto [result_index, may_acknowledge, is_guest] = accepted[index];
+          const auto [result_index, may_acknowledge, is_guest, flow_id] = accepted[index];
           const Outcome outcome = count_write(insertions[index], is_durable, is_guest);
-          if (may_acknowledge) reply.results[result_index].outcome = outcome;
+          if (!may_acknowledge) continue;
+          reply.results[result_index].outcome = outcome;
+          if (outcome == Outcome::kStored && !is_guest) acknowledged_ids_.push_back(flow_id);
         }
         callback(std::move(reply));
       });
@@ -330,6 +335,8 @@ void Replica::update_snapshot_time(MonotonicTime now) {
 }
 
 void Replica::advance_state(MonotonicTime now) {
+  if (copy_sender_) copy_sender_->get_write_tracker().add_writes(now, acknowledged_ids_);
+  acknowledged_ids_.clear();
   const bool has_time = clock_.has_cluster_time();
   synchronizer_.set_expiry_cutoff(get_expiry_cutoff(now));
   snapshot_.knows_exclusions = output_.knows_exclusions();

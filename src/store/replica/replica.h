@@ -96,7 +96,8 @@ class Replica final : private LinkObserver {
   // The second method counts those of other homes, and the first the cell's own.
   [[nodiscard]] std::uint64_t count_records(MonotonicTime now) const;
   [[nodiscard]] std::uint64_t count_guest_records(MonotonicTime now) const;
-  // The partner has every record of its partitions that is older than this. 0 without a partner.
+  // The partner has every acknowledged record that is older than the highest value among the
+  // cell's stores. 0 without a partner.
   [[nodiscard]] Duration get_copy_lag(MonotonicTime now) const;
   [[nodiscard]] const ReplicaCounters& get_counters() const { return counters_; }
   [[nodiscard]] const Synchronizer& get_synchronizer() const { return synchronizer_; }
@@ -135,6 +136,7 @@ class Replica final : private LinkObserver {
   Synchronizer synchronizer_;
   CopyReceiver copy_receiver_;
   std::optional<CopySender> copy_sender_;
+  std::vector<FlowId> acknowledged_ids_;  // Since the latest advance_state().
   ReplicaSnapshot snapshot_;
   ReplicaCounters counters_;
   std::uint64_t saved_map_version_;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -16,7 +15,6 @@ class CopyTest : public testing::Test, protected TestCluster {
   struct UncheckedRecord {
     SealedRecord record;
     MonotonicTime written_at;
-    MonotonicTime due_at;
   };
 
   void SetUp() override {
@@ -36,30 +34,18 @@ class CopyTest : public testing::Test, protected TestCluster {
     std::ranges::move(write_records(count), std::back_inserter(records));
   }
 
-  [[nodiscard]] bool has_reached_sender(const SealedRecord& record) const {
-    return std::ranges::all_of(stores, [&](const Store& store) {
-      const auto progress =
-          store.replica ? store.replica->get_snapshot().copy_progress : std::nullopt;
-      return !progress || !progress->assigned[get_partition_index(record.flow_id)] ||
-             store.disk.records.contains(record.flow_id);
-    });
-  }
-
-  // Writes 200 records a second, and checks that the lag covers each record that is not copied,
-  // from its write, or from its arrival at its sender within `max_repair_time`.
+  // Writes 200 records a second, and checks that the lag covers each record that is not copied.
   void run_load(Duration duration) {
     for (const MonotonicTime end = now + duration; now < end; run_for(100ms)) {
       add_records(20);
       for (const SealedRecord& record : std::span(records).last(20))
-        unchecked.push_back({record, now, now + max_repair_time});
+        unchecked.push_back({record, now});
       const MonotonicTime copied_until = now - get_lag();
-      std::erase_if(unchecked, [&](UncheckedRecord& entry) {
-        if (has_reached_sender(entry.record)) entry.due_at = std::min(entry.due_at, now);
-        if (partner.count_copies(entry.record) >= min_copy_count)
-          return entry.due_at < copied_until;
-        has_unreported_record |= entry.written_at < copied_until;
-        EXPECT_GE(entry.due_at, copied_until) << to_string(entry.record.flow_id);
-        return entry.due_at < copied_until;
+      std::erase_if(unchecked, [&](const UncheckedRecord& entry) {
+        if (entry.written_at >= copied_until) return false;
+        EXPECT_GE(partner.count_copies(entry.record), min_copy_count)
+            << to_string(entry.record.flow_id);
+        return true;
       });
       max_lag = std::max(max_lag, get_lag());
     }
@@ -101,9 +87,6 @@ class CopyTest : public testing::Test, protected TestCluster {
   TestCluster partner;
   std::vector<SealedRecord> records;
   std::vector<UncheckedRecord> unchecked;
-  // A known issue: the lag omits a record that has missed its sender.
-  Duration max_repair_time{};
-  bool has_unreported_record = false;
   std::size_t min_copy_count = 2;
   Duration max_lag{};
 };
@@ -198,16 +181,18 @@ TEST_F(CopyTest, AvoidsPartnerStoreThatCannotReachItsPeers) {
   EXPECT_LT(sum_counter(*this, &ReplicaCounters::sent_copy_count), records.size() * 3 / 2);
 }
 
-// A known issue: only repair tells a sender of a write that did not reach it.
 TEST_F(CopyTest, LagCoversRecordsThatMissedTheirSender) {
   start_partner();
   client_connections.by_store.at(0).id.reset();
   client_connections.by_store.at(0).next_attempt_at = kNoDeadline;
   add_records(100);
   run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_lag() >= 2s || count_missing_records() == 0), "get_lag");
-  run_for(9s);
+  EXPECT_TRUE(get_lag() >= 2s || count_missing_records() == 0);
+  run_load(12s);
+  EXPECT_GT(max_lag, 2s);
+  run_for(11s);
   EXPECT_EQ(count_missing_records(), 0);
+  EXPECT_LT(get_lag(), 1s);
 }
 
 TEST_F(CopyTest, RefillsPartnerThatLostAllDisks) {
@@ -225,7 +210,6 @@ TEST_F(CopyTest, RefillsPartnerThatLostAllDisks) {
 }
 
 TEST_F(CopyTest, FollowsMovesInBothCellsFromOneSeed) {
-  max_repair_time = 10s;
   start_partner(1);
   add_records(2000);
   for (TestCluster* cell : {static_cast<TestCluster*>(this), &partner}) {
@@ -240,7 +224,6 @@ TEST_F(CopyTest, FollowsMovesInBothCellsFromOneSeed) {
   run_load(3s);
   EXPECT_LT(get_lag(), 1500ms);
   EXPECT_TRUE(wait_until_copied(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_unreported_record), "has_unreported_record");
 }
 
 TEST_F(CopyTest, CopiesFromTheFutureLeaveThePartnersTimeAlone) {
@@ -293,8 +276,7 @@ TEST_P(RandomCopyTest, LagCoversEveryMissingRecordAndCopiesConverge) {
   std::mt19937 random(GetParam());
   partner_delay = 2ms * (random() % 80);
   start_partner(1 + random() % 3);
-  max_repair_time = 15s;  // After a fault of up to 5 s.
-  min_copy_count = 1;     // One of a quorum's disks can be lost.
+  min_copy_count = 1;  // One of a quorum's disks can be lost.
   const std::array<TestCluster*, 2> cells{this, &partner};
   for (int round = 0; round < 6 && !HasFatalFailure(); ++round) {
     is_partner_cut_off = random() % 4 == 0;
