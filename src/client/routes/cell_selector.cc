@@ -24,6 +24,7 @@ bool CellSelector::record_resync(MonotonicTime now, ProxyId proxy_id, const Epoc
   auto* const probe = std::ranges::find(probes_, trigger, &Probe::sequence_number);
   if (trigger == 0 || probe == probes_.end()) return false;
   probe->sequence_number = 0;
+  retry_at_ = kNoDeadline;
   const bool is_late = is_returning_ && now - probe->sent_at > kMaxReturnRoundTrip;
   if (!is_late && (!answer_ || !answer_->has_record)) {
     answer_ = {{proxy_id, cell_.proxies[probe - probes_.begin()], epoch},
@@ -36,14 +37,8 @@ bool CellSelector::record_resync(MonotonicTime now, ProxyId proxy_id, const Epoc
 void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
   if (!inputs.is_cell_down) {
     backoff_count_ = 0;
-    if (!cell_.is_home) return;
-    const Duration period = kReturnRoundCount * context.round_period;
-    if (return_at_ == kNoDeadline)
-      return_at_ = context.now + std::chrono::ceil<Duration>(phase_ * period);
-    if (!context.is_due(return_at_) || !context.try_spend(Priority::kOptional)) return;
-    return_at_ = context.now + period;
-    is_returning_ = true;
-    return send_probe(context, inputs.carrier, TrafficClass::kNewRoute);
+    if (cell_.is_home) send_return_probe(context, inputs.carrier);
+    return;
   }
   if (answer_) return check_own_cell(context, inputs.carrier);
 
@@ -65,7 +60,7 @@ void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
                                 context.try_spend(Priority::kNeeded, kTokensForAttempt + 1);
   if (!may_probe) return;
   ++backoff_count_;
-  is_returning_ = false;
+  is_returning_ = may_retry_ = false;
   send_probe(context, inputs.carrier, traffic_class);
   context.is_due(probed_at_ + Path{}.get_probe_timeout());
 }
@@ -78,6 +73,26 @@ std::optional<CellSelector::Answer> CellSelector::take_move(MonotonicTime now, b
   if (!is_cell_down && !(is_returning_ && answer->has_record)) return std::nullopt;
   if (!answer->has_record) handshake_address_ = answer->proxy.address;
   return answer;
+}
+
+// The retry goes to the home's next proxy. It is early, because the attempts of two phases coincide
+// for that long when the home comes back.
+void CellSelector::send_return_probe(PathContext& context, Carrier carrier) {
+  const Duration period = kReturnRoundCount * context.round_period;
+  if (return_at_ == kNoDeadline)
+    return_at_ = context.now + std::chrono::ceil<Duration>(phase_ * period);
+  if (!context.is_due(may_retry_ ? std::min(retry_at_, return_at_) : return_at_) ||
+      !context.try_spend(Priority::kOptional)) {
+    return;
+  }
+  may_retry_ = return_at_ <= context.now;
+  if (may_retry_) {
+    return_at_ = context.now + period;
+    retry_at_ = context.now + Path{}.get_probe_timeout();
+    context.is_due(retry_at_);
+  }
+  is_returning_ = true;
+  send_probe(context, carrier, TrafficClass::kNewRoute);
 }
 
 void CellSelector::send_probe(PathContext& context, Carrier carrier, TrafficClass traffic_class) {

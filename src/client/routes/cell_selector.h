@@ -34,6 +34,8 @@ class CellSelector {
   // Returns false unless the resync from `proxy_id` answers a probe. Each probe counts once.
   bool record_resync(MonotonicTime now, ProxyId proxy_id, const Epoch& epoch, std::uint64_t trigger,
                      bool has_record);
+  // A keepalive to the proxy that take_move() has returned has timed out.
+  void record_entry_timeout(MonotonicTime now) { retry_at_ = now; }
   void send_due_probes(PathContext& context, const Inputs& inputs);
   // Returns the proxy of the other cell that the phone moves to now, if any.
   std::optional<Answer> take_move(MonotonicTime now, bool is_cell_down);
@@ -53,6 +55,7 @@ class CellSelector {
     MonotonicTime sent_at;
   };
 
+  void send_return_probe(PathContext& context, Carrier carrier);
   void send_probe(PathContext& context, Carrier carrier, TrafficClass traffic_class);
   void check_own_cell(PathContext& context, Carrier carrier);
 
@@ -64,7 +67,9 @@ class CellSelector {
   MonotonicTime probed_at_;
   TrafficClass probe_class_{};
   MonotonicTime return_at_ = kNoDeadline;
-  bool is_returning_ = false;  // The latest probe was a guest's whose routes worked.
+  MonotonicTime retry_at_ = kNoDeadline;  // When the latest attempt to return has timed out.
+  bool may_retry_ = false;                // Once after each `return_at_`.
+  bool is_returning_ = false;             // The latest probe was a guest's whose routes worked.
   std::optional<Answer> answer_;
   MonotonicTime move_at_ = kNoDeadline;  // Unless the flow's own cell answers by then.
   std::optional<SocketAddress> handshake_address_;

@@ -334,6 +334,7 @@ void PathModel::record_timeouts(MonotonicTime now) {
     Path& path = route.path;
     if (path.reply_deadline > now) continue;
     has_timeout = true;
+    if (is_cell_entry(route)) cells_->record_entry_timeout(now);
     path.reply_deadline = idle_since_ = kNoDeadline;
     increment_count(path.timeout_count);
     if (!std::exchange(path.is_probing, false)) continue;

@@ -186,7 +186,7 @@ void FakeCluster::run_timers() {
 
 void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram) {
   const DatagramHeader header = decode_datagram_header(datagram).value();
-  if (header.flow_id != flow_id_) return;
+  if (header.flow_id != flow_id_ || drops_datagram(proxy)) return;
   const bool is_in_partner = proxy.planned_indexes == partner_indexes;
   if (!proxy.has_record && !(is_in_partner && header.epoch == Epoch{})) return;
   if (!has_planner && header.traffic_class != TrafficClass::kOrdinary) return;
@@ -304,7 +304,7 @@ void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std:
   const ByteView datagram = sealer_.seal_datagram(key, flow_id_, proxy.epoch, plaintext, buffer);
   if (path.transport == Transport::kUdp && datagram.size() > max_downlink_size) return;
   latest_downlink_datagram = copy_bytes(datagram);
-  if (is_lost()) return;
+  if (is_lost() || drops_datagram(proxy)) return;
   scheduler_.schedule_task(kRtt / 2 + proxy.reply_delay,
                            [this, path, bytes = latest_downlink_datagram] {
                              deliver_datagram(bytes, {path.transport, path.ip_version});

@@ -102,6 +102,8 @@ class FakeCluster : private ClientOutput {
   bool loses_path_responses = false;
   bool validates_paths = true;  // Otherwise a response gets a reply without a challenge.
   Duration verdict_delay = 2 * kRtt;
+  // Is called for each datagram to or from a running proxy.
+  std::function<bool(const Proxy&)> drops_datagram = [](const Proxy& /*proxy*/) { return false; };
   int loss_percent = 0;                            // Each way.
   std::size_t max_uplink_size = kMaxDatagramSize;  // On UDP.
   std::size_t max_downlink_size = kMaxDatagramSize;

@@ -174,6 +174,25 @@ TEST_F(GuestTest, GuestReturnsWithoutEverBeingUnreachable) {
   EXPECT_EQ(cluster_.connection_count, 1);
 }
 
+TEST(GuestReturnTest, OneLostDatagramDelaysItBySecondsOnly) {
+  const auto measure_return = [](int lost_number) {
+    FakeCluster cluster;
+    cluster.add_partner_cell();
+    cluster.connect_phone();
+    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+    cluster.run_for(5min);
+    for (const int index : cluster.listed_indexes)
+      FakeCluster::restart_proxy(cluster.proxies[index]);
+    cluster.drops_datagram = [&, count = 0](const FakeCluster::Proxy& proxy) mutable {
+      return !proxy.planned_indexes && ++count == lost_number;
+    };
+    return cluster.run_until([&] { return !cluster.get_status().is_guest; }, 1h);
+  };
+  // The probe, the keepalive and the challenge's answer, and the reply to each.
+  for (int number = 1; number <= 6; ++number)
+    EXPECT_LT(measure_return(number), measure_return(0) + 2s) << number;
+}
+
 TEST_F(GuestTest, RetransmissionAtTheReturnGoesToTheGatewayThatMayHaveDelivered) {
   set_home_running(false);
   cluster_.run_for(5min);
