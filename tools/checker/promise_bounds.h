@@ -19,9 +19,9 @@ constexpr Duration get_third_route_time(Duration keepalive_interval) {
   return 5 * keepalive_interval;
 }
 
-// The time until a phone whose record no working cell has starts a handshake.
+// The time from the loss of a cell until a phone whose record its partner lacks starts a handshake.
 constexpr Duration get_abandonment_time(Duration keepalive_interval) {
-  return 60s + 3 * keepalive_interval;
+  return keepalive_interval + 5s;
 }
 
 // P8: a phone's packets other than fragments and acknowledgements.

@@ -14,16 +14,8 @@ from region_audit.recorder import record_case
 
 pytestmark = pytest.mark.slow
 
-KNOWN_ISSUES = {
-    "core": pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="phones stay in a cell that has no core node"
-    ),
-}
 
-
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=KNOWN_ISSUES.get(name, ())) for name in CASES]
-)
+@pytest.mark.parametrize("name", CASES)
 @run_in_network_namespace
 def test_promises_hold_and_each_check_can_fail(name, run_path, disable_garbage_collection):
     record = record_case(CASES[name], run_path)

@@ -93,7 +93,7 @@ def _mutate_flows(record: RegionRecord) -> Mutations:
     yield cell_checks.check_returns, add_packet(proxy_ip=get_region_ip(1))
     yield cell_checks.check_handshakes, add_packet(flow_id="another")
     late_outage = Outage(0, Condition.LOST, record.end_time + 1, record.end_time + 100)
-    yield cell_checks.check_returns, add_entries(record, outages=late_outage)
+    yield cell_checks.check_returns, add_entries(record, outages=late_outage._replace(region=2))
     young_flow = add_packet(flow_id="another", time=record.end_time + 0.5)
     yield cell_checks.check_replacements, add_entries(young_flow, outages=late_outage)
     register = record.end_time, REMOTE_URI

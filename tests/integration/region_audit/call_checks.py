@@ -28,7 +28,6 @@ class Exemption(StrEnum):
     NO_LISTENER = "a party had lost its listener"
     STALE_CONNECTION = "a listener had a connection that its client had left (a known issue)"
     ACROSS_CUT = "it had to cross a cut"
-    UNCOPIED = "a party's flow had not been copied"
 
 
 class CallIndex:
@@ -76,9 +75,6 @@ class CallIndex:
             is_stale = outage.condition == Condition.NO_PHONES and call.start_time < return_time
             if not phone.has_flow and is_stale and start_time < outage.end_time:
                 return Exemption.STALE_CONNECTION
-        for uri in parties:
-            if self._record.may_lack_copy(uri, outage) and start_time < outage.end_time:
-                return Exemption.UNCOPIED
         core_port = self._core_ports.get(call.call_id, get_core_port(self.get_region(call.caller)))
         if outage.condition == Condition.LOST and core_port == get_core_port(outage.region):
             if age_s < (0 if is_setup else CORE_FAILOVER_S):

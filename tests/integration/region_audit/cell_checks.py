@@ -16,8 +16,7 @@ NODES_PER_CELL = 10
 MAX_PROBE_ANSWER_SIZE = 120
 MAX_RECORDER_LAG_S = 0.5
 TCP_RETRANSMISSION_TIMEOUT_S = 1
-# A flow that had not been copied is silent for 60 s, and each failed check costs a round.
-MAX_REPLACEMENT_DELAY_S = 90
+RETURN_ATTEMPT_COUNT = 2
 
 
 def list_serving_packets(record: RegionRecord, uri: str) -> list[Packet]:
@@ -38,9 +37,8 @@ def check_homes(record: RegionRecord) -> Iterator[str]:
 
 
 def check_returns(record: RegionRecord) -> Iterator[str]:
-    """A flow is used only in its home and partner, and goes home unless its probe is lost."""
+    """A flow is used only in its home and partner, and goes home unless both attempts fail."""
     revoked_uris = {revocation.uri for revocation in record.revocations}
-    last_outage_time = max(outage.end_time for outage in record.outages)
     for uri in record.phones.keys() - revoked_uris:
         packets = list_serving_packets(record, uri)
         if not packets or not record.phones[uri].registration_times:
@@ -50,20 +48,23 @@ def check_returns(record: RegionRecord) -> Iterator[str]:
         (home,) = (region for region in regions if get_region_ip(region) == home_ip)
         if {packet.proxy_ip for packet in last_flow} - {home_ip, get_region_ip(get_partner(home))}:
             yield f"{uri} was served by a cell that is not the partner of cell {home}"
+        outage_end_time = max(
+            (outage.end_time for outage in record.outages if outage.region == home), default=0
+        )
         home_packets = [
             packet for packet in record.links[uri].packets
-            if packet.proxy_ip == home_ip and packet.time > last_outage_time
+            if packet.proxy_ip == home_ip and packet.time > outage_end_time
         ]
         has_returned = any(
-            packet.proxy_ip == home_ip and packet.time > last_outage_time for packet in last_flow
+            packet.proxy_ip == home_ip and packet.time > outage_end_time for packet in last_flow
         )
         # On TCP, a loss shows as a probe that waits for its connection.
-        has_lost_probe = any(packet.is_dropped for packet in home_packets) or any(
-            home_packets and entry.proxy_ip == home_ip and last_outage_time < entry.start_time
-            and home_packets[0].time - entry.start_time > TCP_RETRANSMISSION_TIMEOUT_S
+        loss_count = sum(packet.is_dropped for packet in home_packets) + sum(
+            home_packets[0].time - entry.start_time > TCP_RETRANSMISSION_TIMEOUT_S
             for entry in record.links[uri].connections
+            if home_packets and entry.proxy_ip == home_ip and outage_end_time < entry.start_time
         )
-        if not has_returned and not has_lost_probe:
+        if not has_returned and loss_count < RETURN_ATTEMPT_COUNT:
             yield f"{uri} has not returned to cell {home}"
 
 
@@ -85,13 +86,15 @@ def check_handshakes(record: RegionRecord) -> Iterator[str]:
 
 def check_replacements(record: RegionRecord) -> Iterator[str]:
     """A phone whose flow had not been copied is served again, with a new flow if necessary."""
+    max_delay_s = record.keepalive_interval_s + MAX_DELAY_S + TRANSIT_S
     for outage, uri in itertools.product(record.get_outages(Condition.LOST), record.phones):
-        deadline = outage.start_time + MAX_REPLACEMENT_DELAY_S
+        deadline = outage.start_time + max_delay_s
         if record.may_lack_copy(uri, outage) and deadline < outage.end_time and not any(
-            outage.start_time + MAX_DELAY_S < packet.time < deadline
+            outage.start_time < packet.time < deadline
+            and packet.proxy_ip != get_region_ip(outage.region)
             for packet in list_serving_packets(record, uri)
         ):
-            yield f"{uri} was not served in the {MAX_REPLACEMENT_DELAY_S} s after {outage}"
+            yield f"{uri} was not served in the {max_delay_s} s after {outage}"
 
 
 def check_registrations(record: RegionRecord) -> Iterator[str]:

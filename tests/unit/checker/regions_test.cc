@@ -244,14 +244,14 @@ TEST_F(RegionsTest, OnlyFlowYoungerThanCopyLagMayBeReplaced) {
   EXPECT_THAT(describe_violations(record), ElementsAre(StartsWith("Partner: a phone handshook")));
 }
 
-TEST_F(RegionsTest, FlowWithoutCopyMustBeReplacedAfterItsSilenceTimeout) {
+TEST_F(RegionsTest, FlowWithoutCopyMustBeReplacedWithinAnIntervalAndAHandshake) {
   advance_to(9s);
   start_flow(0, 0);
   add_cell_faults(0, {10s});
-  lose_message(175s, 0);
-  lose_message(176s, 0);
-  EXPECT_THAT(judge_messages(), name_lost_message("uplink message of phone 0 at 176.000 s"));
-  EXPECT_THAT(finish_run(now), testing::Contains(HasSubstr("expected at most 165.0 s")));
+  lose_message(60s, 0);
+  lose_message(61s, 0);
+  EXPECT_THAT(judge_messages(), name_lost_message("uplink message of phone 0 at 61.000 s"));
+  EXPECT_THAT(finish_run(now), testing::Contains(HasSubstr("expected at most 50.0 s")));
   EXPECT_THAT(routes.list_cell_outages(0), ElementsAre(Interval{10s, 45s}));
   EXPECT_THAT(routes.list_cell_outages(1), IsEmpty());
 }
@@ -263,7 +263,7 @@ TEST_F(RegionsTest, NewPhoneOfLostCellMustGetAFlowElsewhere) {
   start_flow(0, 0);
   connections.record_flow(0, now);
   add_cell_faults(0, {10s});
-  connections.stop_waiting(0, 175s);
+  connections.stop_waiting(0, 60s);
   EXPECT_THAT(describe_violations(record), IsEmpty());
   connections.start_waiting(0, 10s);
   connections.stop_waiting(0, 36s);
