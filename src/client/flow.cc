@@ -54,6 +54,12 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
     cluster_time_offset_ = std::max(cluster_time_offset_, previous->cluster_time_offset_);
   }
   apply_route_list(grant.routes);
+  if (grant.extension && grant.extension->partner) {
+    const auto& addresses = grant.extension->partner->addresses;
+    record_other_cell({.proxies = {addresses.begin(), addresses.end()}});
+    // A proxy may need this long to read the new record.
+    paths_.find_cell_selector()->delay_probes(now + timing::kStoreOperationTimeout);
+  }
   paths_.record_network_change(now, random);
 }
 
@@ -83,8 +89,12 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
 
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
     CellSelector* const cells = paths_.find_cell_selector();
+    // A cell without a core is better only than one that is silent.
+    const auto* offer = find_frame<GatewayOfferFrame>(received.frames);
+    const bool is_usable =
+        offer == nullptr || !offer->lacks_core || paths_.get_search().is_silent();
     const bool is_probe_answer =
-        cells != nullptr &&
+        cells != nullptr && is_usable &&
         cells->record_resync(now, resync->proxy_id, header.epoch, echo, /*has_record=*/true);
     if (!apply_resync(now, received.frames, header.epoch, echo, path)) {
       if (is_probe_answer) return ReceivedFrames{resync->proxy_id};

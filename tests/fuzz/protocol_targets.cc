@@ -122,7 +122,7 @@ FuzzTarget make_handshake_target() {
        encode_flow_response(FlowRetry{1s}), encode_flow_response(FlowDenial::kRevoked)}};
   preamble.home = {HomeKey{7}, HomeScope::kThisCell};
   grant.identity = "sip:a@b";
-  grant.extension = {1, homes};
+  grant.extension = {1, homes, homes.back()};
   target.seed_inputs.push_back(copy_bytes(encode_preamble(preamble)));
   target.seed_inputs.push_back(encode_flow_response(grant));
   return target;

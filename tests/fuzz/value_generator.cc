@@ -246,7 +246,8 @@ Frame ValueGenerator::generate_frame() {
     case PhoneStatusFrame::kType:
       return PhoneStatusFrame{static_cast<ProxyTag>(generate_index(8)), generate_bool()};
     case GatewayOfferFrame::kType:
-      return GatewayOfferFrame{generate_bool(), {generate_gateway_id(), generate_gateway_id()}};
+      return GatewayOfferFrame{
+          generate_bool(), {generate_gateway_id(), generate_gateway_id()}, generate_bool()};
     case GatewayNameFrame::kType:
       return GatewayNameFrame{generate_gateway_id(),
                               generate_index(4),

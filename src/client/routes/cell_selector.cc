@@ -41,6 +41,7 @@ void CellSelector::send_due_probes(PathContext& context, const Inputs& inputs) {
     return;
   }
   if (answer_) return check_own_cell(context, inputs.carrier);
+  if (!context.is_due(min_probe_time_)) return;
 
   const TrafficClass traffic_class =
       select_probe_class(inputs.is_in_call, context.has_pending_messages);

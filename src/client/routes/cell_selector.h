@@ -18,7 +18,7 @@ class CellSelector {
 
   struct Inputs {
     Carrier carrier;
-    bool is_cell_down = false;  // No route works, and no proxy's load explains that.
+    bool is_cell_down = false;  // No route leads to a core, and no proxy's load explains that.
     bool is_in_call = false;
   };
 
@@ -36,6 +36,8 @@ class CellSelector {
                      bool has_record);
   // A keepalive to the proxy that take_move() has returned has timed out.
   void record_entry_timeout(MonotonicTime now) { retry_at_ = now; }
+  // The flow's own cell counts as working until `time`.
+  void delay_probes(MonotonicTime time) { min_probe_time_ = time; }
   void send_due_probes(PathContext& context, const Inputs& inputs);
   // Returns the proxy of the other cell that the phone moves to now, if any.
   std::optional<Answer> take_move(MonotonicTime now, bool is_cell_down);
@@ -65,6 +67,7 @@ class CellSelector {
   std::size_t probe_count_ = 0;              // Of all probes.
   int backoff_count_ = 0;                    // Of those since the cell went down.
   MonotonicTime probed_at_;
+  MonotonicTime min_probe_time_ = MonotonicTime::min();
   TrafficClass probe_class_{};
   MonotonicTime return_at_ = kNoDeadline;
   MonotonicTime retry_at_ = kNoDeadline;  // When the latest attempt to return has timed out.

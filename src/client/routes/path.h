@@ -63,6 +63,7 @@ struct Path {
   }
   [[nodiscard]] bool has_failed() const { return miss_count >= kMissesBeforeFailure; }
   [[nodiscard]] bool is_minority() const { return offer && offer->is_minority; }
+  [[nodiscard]] bool lacks_core() const { return offer && offer->lacks_core; }
   // Returns whether its proxy may be cut off from the rest of the cluster.
   [[nodiscard]] bool is_isolated() const {
     return is_minority() || (offer && offer->gateway_ids.front() == GatewayId{});

@@ -46,6 +46,12 @@ bool PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
   }
   if (!accept_evidence(route)) return false;
   if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) path.offer = *offer;
+  // An acknowledged message has usually reached the core.
+  if (path.lacks_core() && find_frame<AckFrame>(frames) != nullptr) {
+    for (Route& other : routes_) {
+      if (other.path.offer) other.path.offer->lacks_core = false;
+    }
+  }
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
     interval_.set_min_interval(policy->min_interval);
   }
@@ -138,7 +144,9 @@ void PathModel::record_plan(const RoutePlanFrame* plan,
     route.is_planned = index < planned_count_;
     // Proxies normally offer the same gateways, and one that differs says so at the next message.
     if (get_standing(route) == Standing::kWorking && offer && !is_sender_isolated) {
+      const bool lacked_core = path.lacks_core();
       path.offer = offer;
+      path.offer->lacks_core &= lacked_core;
     }
     const bool is_lost =
         plan != nullptr && std::ranges::count(plan->lost_ids, route.entry.proxy_id) != 0;
@@ -382,12 +390,21 @@ std::size_t PathModel::count_intact_routes() const {
       routes_, [](const Route& route) { return route.is_planned && !route.path.needs_repair(); });
 }
 
+// One proxy may be in a zone that is cut off from the core.
+bool PathModel::lacks_core() const {
+  const std::size_t count = std::ranges::count_if(routes_, [](const Route& route) {
+    return !route.is_in_other_cell && route.path.is_answering() && route.path.lacks_core();
+  });
+  return cell_entry_id_ == ProxyId{} &&
+         count >= std::clamp<std::size_t>(count_answering_paths(), 1, 2);
+}
+
 bool PathModel::is_cell_down(MonotonicTime now) const {
   const auto is_unavailable = [](const Route& route) {
     return route.path.is_unavailable || route.path.timeout_count != 0 || !route.is_planned;
   };
   return now >= overloaded_until_ &&
-         (search_.is_silent() ||
+         (search_.is_silent() || lacks_core() ||
           (count_answering_paths() == 0 && std::ranges::all_of(routes_, is_unavailable)));
 }
 

@@ -99,6 +99,7 @@ class PathModel {
   void revalidate_paths(Route* first_route = nullptr);
   [[nodiscard]] std::size_t count_working_routes() const;
   [[nodiscard]] std::size_t count_intact_routes() const;
+  [[nodiscard]] bool lacks_core() const;
   [[nodiscard]] bool is_cell_down(MonotonicTime now) const;
   // Returns whether no keepalive awaits a reply or its turn in the round.
   [[nodiscard]] bool is_idle() const;

@@ -137,7 +137,7 @@ bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, Gat
 ProxyId select_transmission_proxy(const RouteTable& routes, const Transmission& transmission) {
   if (transmission.gateway_id && transmission.timeout_count < PeerRoutes::kLastResortTimeoutCount) {
     for (const Route& route : routes) {
-      if (route.is_in_other_cell && route.path.is_answering() &&
+      if (route.is_in_other_cell && route.path.is_answering() && !route.path.lacks_core() &&
           route.path.offers_gateway(*transmission.gateway_id)) {
         return route.entry.proxy_id;
       }

@@ -67,6 +67,7 @@ struct FrameBodyWriter {
   void operator()(const GatewayOfferFrame& frame) const {
     write_flag(writer, frame.is_minority);
     for (const GatewayId id : frame.gateway_ids) writer.write_u32(static_cast<std::uint32_t>(id));
+    if (frame.lacks_core) writer.write_u8(1);
   }
   void operator()(const GatewayNameFrame& frame) const {
     writer.write_u32(static_cast<std::uint32_t>(frame.gateway_id));
@@ -132,6 +133,7 @@ KeepalivePolicyFrame read_keepalive_policy(ByteReader& body) {
 GatewayOfferFrame read_gateway_offer(ByteReader& body) {
   GatewayOfferFrame frame{.is_minority = read_flag(body)};
   for (GatewayId& id : frame.gateway_ids) id = GatewayId{body.read_u32()};
+  frame.lacks_core = body.has_remaining() && body.read_u8() % 2 != 0;
   return frame;
 }
 

@@ -160,6 +160,7 @@ struct GatewayOfferFrame {
 
   bool is_minority = false;                // The proxy reaches fewer than half of the zones.
   std::array<GatewayId, 3> gateway_ids{};  // Best first, padded with zeros.
+  bool lacks_core = false;  // No gateway of the proxy reaches a core node. Sent only if true.
 
   friend bool operator==(const GatewayOfferFrame&, const GatewayOfferFrame&) = default;
 };

@@ -85,11 +85,24 @@ HomeList read_homes(ByteReader& reader) {
   return homes;
 }
 
+void write_extension(ByteWriter& writer, const GrantExtension& extension) {
+  writer.write_u64(extension.address_token);
+  write_homes(writer, extension.homes);
+  if (extension.homes.empty()) return;
+  write_homes(writer, extension.partner ? HomeList{*extension.partner} : HomeList());
+}
+
+GrantExtension read_extension(ByteReader& reader) {
+  GrantExtension extension{reader.read_u64(), read_homes(reader)};
+  if (extension.homes.empty()) return extension;
+  const HomeList partners = read_homes(reader);
+  if (partners.size() > 1) reader.set_failed();
+  if (!partners.empty()) extension.partner = partners.front();
+  return extension;
+}
+
 void write_grant(ByteWriter& writer, const FlowGrant& grant) {
-  if (grant.extension) {
-    writer.write_u64(grant.extension->address_token);
-    write_homes(writer, grant.extension->homes);
-  }
+  if (grant.extension) write_extension(writer, *grant.extension);
   writer.write_bytes(grant.flow_id.bytes);
   writer.write_time(grant.issued_at);
   writer.write_time(grant.expires_at);
@@ -248,8 +261,7 @@ std::optional<FlowResponse> decode_flow_response(ByteView bytes) {
     case ResponseType::kGrant:
       return finish_decoding<FlowResponse>(reader, read_grant(reader, std::nullopt));
     case ResponseType::kExtendedGrant:
-      return finish_decoding<FlowResponse>(
-          reader, read_grant(reader, {{reader.read_u64(), read_homes(reader)}}));
+      return finish_decoding<FlowResponse>(reader, read_grant(reader, read_extension(reader)));
     case ResponseType::kRetry:
       return finish_decoding<FlowResponse>(reader, FlowRetry{read_milliseconds(reader)});
     case ResponseType::kDenial: {

@@ -108,6 +108,7 @@ struct KeepalivePolicy {
 struct GrantExtension {
   std::uint64_t address_token = 0;  // See address_token.h.
   HomeList homes;                   // The flow's region is first. Empty in a single cell.
+  std::optional<Home> partner;      // Of the flow's cell. It needs `homes`.
 };
 
 // The record is on disk on 2 of 3 replicas (P1).

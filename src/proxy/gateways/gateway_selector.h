@@ -67,6 +67,13 @@ class GatewaySelector {
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {
     return has_complete_gateway_ || !list_candidates(endpoint, {}).empty();
   }
+  // A worker that reaches no core node reports an empty range of deadlines that ends at 0.
+  [[nodiscard]] bool reaches_core() const {
+    return std::ranges::any_of(statuses_, [](const LiveTrunk& trunk) {
+      const GatewayStatus& status = trunk.second;
+      return status.max_deadline != ClusterTime{} || status.min_deadline <= status.max_deadline;
+    });
+  }
 
  private:
   using Statuses = std::map<TrunkId, GatewayStatus>;

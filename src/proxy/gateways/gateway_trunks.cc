@@ -260,6 +260,7 @@ GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
   GatewayOfferFrame offer = selector_.make_offer(endpoint, compute_new_deadline());
   // Another side of a partition needs a gateway of its own.
   offer.is_minority &= count_live_trunks() < expected_count_ && !is_link_unreliable_;
+  offer.lacks_core = !reaches_core();
   return offer;
 }
 

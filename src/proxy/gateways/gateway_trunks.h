@@ -91,6 +91,7 @@ class GatewayTrunks {
   [[nodiscard]] std::size_t count_live_trunks() const { return selector_.get_trunk_count(); }
   // Returns whether there are enough live trunks to relay fragments.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] bool reaches_core() const { return selector_.reaches_core(); }
   [[nodiscard]] bool is_serving_endpoint(const EndpointId& endpoint) const {
     return is_serving_ && selector_.has_gateway(endpoint);
   }

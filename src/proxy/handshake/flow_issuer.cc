@@ -63,7 +63,8 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
   if (phone.has_token) grant.identity = phone.identity;
   if (phone.home) {
     grant.extension = {make_address_token(*view.key_ring, flow_id, phone.ip),
-                       list_homes(*view.cell_map, get_home_key(endpoint), phone.ip, random_)};
+                       list_homes(*view.cell_map, get_home_key(endpoint), phone.ip, random_),
+                       describe_partner(*view.cell_map, phone.ip, random_)};
   }
   // The membership has this proxy's previous epoch until etcd reports the new one.
   for (RouteEntry& route : grant.routes.entries) {

@@ -63,6 +63,13 @@ HomeList list_homes(const CellMap& map, HomeKey key, const IpAddress& ip, Random
   return make_homes(cells, ip, random);
 }
 
+std::optional<Home> describe_partner(const CellMap& map, const IpAddress& ip,
+                                     RandomSource& random) {
+  const Cell* const partner = map.find_partner(map.get_local_cell());
+  if (partner == nullptr || partner->proxies.empty()) return std::nullopt;
+  return make_home(*partner, ip, random);
+}
+
 HomeList select_redirect(const CellMap& map, const HomeRequest& request,
                          std::optional<CellId> flow_cell, const IpAddress& ip,
                          RandomSource& random) {

@@ -13,6 +13,9 @@ bool is_cell_draining(const CellMap& map);
 // first. A single cell has no list.
 HomeList list_homes(const CellMap& map, HomeKey key, const IpAddress& ip, RandomSource& random);
 
+// Returns addresses of the local cell's partner, if it has one, for a phone at `ip`.
+std::optional<Home> describe_partner(const CellMap& map, const IpAddress& ip, RandomSource& random);
+
 // Returns where to send a phone at `ip`, or no homes if the local cell serves it. `flow_cell` is
 // the home of the flow that the phone has proved to hold.
 HomeList select_redirect(const CellMap& map, const HomeRequest& request,

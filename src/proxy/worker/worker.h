@@ -112,6 +112,8 @@ class Worker {
                         bool is_new_path, FrameList& reply);
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);
+  // Returns whether this cell lacks a core, and `flow` has another cell.
+  [[nodiscard]] bool should_change_cell(const Flow& flow) const;
   // Applies the rate limits to a datagram, and refuses a new request that exceeds them.
   bool admit_frames(Flow& flow, const FrameList& frames);
   void complete_fragment(const FragmentOutcome& outcome);

@@ -283,7 +283,8 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
           worker_count)) {
     reply.emplace_back(RenewFrame{});
   }
-  if (is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint)) return;
+  if (is_quiet && reply.empty() && !trunks_.is_minority(flow.endpoint) && !should_change_cell(flow))
+    return;
 
   reply.emplace_back(KeepaliveReplyFrame{timestamp, cluster_time_, is_checked_path(flow, source)});
   reply.emplace_back(is_quiet ? trunks_.make_offer(flow.endpoint) : offer);
@@ -303,8 +304,13 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
 
   FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) reply.emplace_back(UnavailableFrame{});
-  if (needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  if (needs_offer || should_change_cell(flow))
+    reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
+}
+
+bool Worker::should_change_cell(const Flow& flow) const {
+  return !trunks_.reaches_core() && view_.other_cells->get_digest(get_key_cell(flow.key_id)) != 0;
 }
 
 bool Worker::admit_frames(Flow& flow, const FrameList& frames) {

@@ -185,6 +185,8 @@ void Worker::send_resync(const Flow& flow, const PhonePath& path, const Datagram
   if (const auto self = members.find(proxy_id_); self != members.end()) {
     frames.emplace_back(ProxyAddressFrame{self->second.select_address(path.address.ip.is_ipv4())});
   }
+  if (trigger.epoch == Epoch{} && !trunks_.reaches_core())
+    frames.emplace_back(GatewayOfferFrame{.lacks_core = true});
   send_reply(flow.secret, path, trigger, frames);
 }
 

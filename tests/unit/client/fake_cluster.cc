@@ -167,6 +167,11 @@ void FakeCluster::start_handshake(const HandshakeRequest& request) {
         for (const int index : partner_indexes) proxies[index].planned_indexes = partner_indexes;
       }
       if (has_address_tokens) grant.extension = {.address_token = 1};
+      if (!partner_indexes.empty()) {
+        if (!grant.extension) grant.extension.emplace();
+        grant.extension->partner = {.addresses = {proxies[partner_indexes[0]].ipv4_address,
+                                                  proxies[partner_indexes[1]].ipv4_address}};
+      }
       client_.handle_handshake_success(get_time(), grant, {});
     }
     run_timers();
@@ -192,7 +197,9 @@ void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteVi
   if (!has_planner && header.traffic_class != TrafficClass::kOrdinary) return;
   proxy.traffic_class = header.traffic_class;
   if (header.epoch != proxy.epoch) {
-    return send_downlink(proxy, source, header.sequence_number, {ResyncFrame{proxy.id}},
+    FrameList frames{ResyncFrame{proxy.id}};
+    if (proxy.offer.lacks_core) frames.emplace_back(proxy.offer);
+    return send_downlink(proxy, source, header.sequence_number, frames,
                          proxy.has_record ? SecretKey() : derive_absence_secret({}));
   }
   PlaintextBuffer buffer;
@@ -227,7 +234,8 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     reply.emplace_back(PathChallengeFrame{token, proxy.validated_path.has_value()});
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++proxy.keepalive_count;
-    if (find_frame<PhoneStatusFrame>(frames)->is_quiet && is_validated && proxy.has_gateway)
+    if (find_frame<PhoneStatusFrame>(frames)->is_quiet && is_validated && proxy.has_gateway &&
+        !proxy.offer.lacks_core)
       return {};
     ++proxy.reply_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
@@ -243,8 +251,11 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     latest_message_deadline = fragment->deadline;
     const Duration remaining_time = fragment->deadline - (get_cluster_time() + proxy.clock_error);
     const bool is_timely = remaining_time > 0s && remaining_time <= timing::kMaxTimeToDeadline;
-    if (proxy.has_gateway && is_gateway_acknowledging && (is_timely || !checks_deadlines))
+    if (proxy.offer.lacks_core) {
+      reply.emplace_back(proxy.offer);
+    } else if (proxy.has_gateway && is_gateway_acknowledging && (is_timely || !checks_deadlines)) {
       reply.emplace_back(AckFrame{fragment->message_id});
+    }
   }
   if (!proxy.has_gateway) reply.emplace_back(UnavailableFrame{});
   return reply;

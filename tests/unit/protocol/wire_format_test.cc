@@ -153,6 +153,18 @@ TEST(TestVectorTest, HandshakeMessagesMatch) {
   EXPECT_EQ(encode_flow_response(grant), read_vector("grant_response"));
 }
 
+TEST(HandshakeMessageTest, LargestGrantNamesItsPartnerAndFits) {
+  auto grant = std::get<FlowGrant>(decode_flow_response(read_vector("grant_response")).value());
+  const Home home{1, {{.port = 1}, {.port = 2}}};
+  grant.extension = {1, HomeList(kMaxRegionCount, home), Home{2, home.addresses}};
+  grant.identity.assign(kMaxIdentitySize, 'a');
+  grant.routes.entries.assign(RouteList::kMaxEntryCount, grant.routes.entries.at(1));
+  const Bytes bytes = encode_flow_response(grant);
+  EXPECT_LE(bytes.size(), kMaxFlowResponseSize);
+  EXPECT_EQ(std::get<FlowGrant>(decode_flow_response(bytes).value()).extension->partner,
+            grant.extension->partner);
+}
+
 TEST(HandshakeMessageTest, RejectsEveryTruncationOfGrant) {
   const Bytes grant = read_vector("grant_response");
   for (std::size_t size = 0; size < grant.size(); ++size) {

@@ -86,10 +86,13 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   }
 
   Bytes seal_frames(const FrameList& frames, TrafficClass traffic_class = {}) {
+    return seal_frames(frames, traffic_class, worker_->get_epoch());
+  }
+
+  Bytes seal_frames(const FrameList& frames, TrafficClass traffic_class, const Epoch& epoch) {
     Bytes plaintext;
     ByteWriter writer(plaintext);
     for (const Frame& frame : frames) write_frame(writer, frame);
-    const Epoch epoch = worker_->get_epoch();
     const AeadKey key =
         derive_traffic_key(record_.secret, Direction::kUplink, record_.flow_id, epoch);
     DatagramBuffer buffer;

@@ -96,6 +96,16 @@ TEST(UncopiedFlowTest, IsReplacedInThePartnerWithinTheBoundsOfAGuest) {
   }
 }
 
+TEST_F(GuestTest, FlowWhoseHomeFailsBeforeItsFirstPlanIsReplacedInThePartner) {
+  cluster_.refuses_connections = false;
+  cluster_.renew_flow();
+  cluster_.run_until([&] { return cluster_.handshake_count == 2; });
+  set_home_running(false);
+  for (FakeCluster::Proxy& proxy : cluster_.proxies) proxy.has_record = false;
+  EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
+  EXPECT_EQ(cluster_.connection_count, 3);
+}
+
 TEST_F(GuestTest, OutageOfThePhonesLinkReplacesNoUncopiedFlow) {
   for (const int index : cluster_.partner_indexes) cluster_.proxies[index].has_record = false;
   for (Duration outage = 1s; outage < 50s; outage += 1300ms) {
@@ -119,6 +129,49 @@ TEST_F(GuestTest, IdlePhoneIsReachableWithinAnIntervalAndTheTakeoverBound) {
 TEST_F(GuestTest, CellWithoutGatewaysIsLostToo) {
   for (const int index : cluster_.listed_indexes) cluster_.proxies[index].has_gateway = false;
   EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
+}
+
+TEST_F(GuestTest, CellWithoutACoreIsLeftUntilItHasOne) {
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = true;
+  EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
+  for (int count = 0; count < 200; ++count) {
+    cluster_.run_for(7s);
+    ASSERT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  }
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = false;
+  cluster_.run_for(CellSelector::kReturnRoundCount * kGuestInterval);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(cluster_.connection_count, 1);
+}
+
+TEST_F(GuestTest, IdlePhoneLeavesACellWithoutACoreWithinAnInterval) {
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = true;
+  EXPECT_LT(cluster_.run_until([&] { return cluster_.get_status().is_guest; }),
+            kGuestInterval + timing::kMaxTakeoverDelay);
+}
+
+TEST_F(GuestTest, OneProxyWithoutACoreMovesNoPhone) {
+  cluster_.proxies[0].offer.lacks_core = true;
+  for (int count = 0; count < 50; ++count) {
+    cluster_.run_for(7s);
+    ASSERT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  }
+  EXPECT_EQ(get_entry_proxy().keepalive_count, 0);
+}
+
+TEST_F(GuestTest, PhoneKeepsItsRoutesWhileNeitherCellHasACore) {
+  for (FakeCluster::Proxy& proxy : cluster_.proxies) proxy.offer.lacks_core = true;
+  for (int round = 0; round < 12; ++round) {
+    const int initial_count = cluster_.datagram_count;
+    cluster_.run_for(timing::compute_round_period(kGuestInterval));
+    EXPECT_LE(cluster_.datagram_count - initial_count, kRouteCount + 1) << round;
+    EXPECT_EQ(count_routes(cluster_.listed_indexes), 3);
+  }
+  for (FakeCluster::Proxy& proxy : cluster_.proxies) proxy.offer.lacks_core = false;
+  EXPECT_EQ(cluster_.send_message(), FakeCluster::kRtt);
+  cluster_.run_for(2 * kGuestInterval);
+  EXPECT_FALSE(cluster_.get_status().is_guest);
+  EXPECT_EQ(cluster_.connection_count, 1);
 }
 
 TEST_F(GuestTest, ProbeClassRanksCallsBeforeIdlePhones) {

@@ -30,9 +30,7 @@ class GuestAdmissionTest : public WorkerTest {
   }
 
   Bytes make_discovery(TrafficClass traffic_class = TrafficClass::kPathCheck) {
-    Bytes discovery = seal_frames({KeepaliveFrame{}}, traffic_class);
-    std::fill_n(&discovery[kDatagramFlowIdOffset + FlowId::kSize], Epoch::kSize, 0);
-    return discovery;
+    return seal_frames({KeepaliveFrame{}}, traffic_class, Epoch{});
   }
 
   // Returns the number of replies to three copies of a new flow's datagram.
@@ -71,6 +69,23 @@ TEST_F(GuestAdmissionTest, OnlyAGuestsDiscoveryLearnsThatItsRecordIsAbsent) {
   EXPECT_EQ(fail_read(/*is_discovery=*/false, ReadFailure::kAbsent), 0);
   set_cluster_keys({{kKeyIdsPerCell + 1}});
   EXPECT_EQ(fail_read(/*is_discovery=*/true, ReadFailure::kAbsent), 0);
+}
+
+TEST_F(GuestAdmissionTest, CellWithoutACoreSaysSoAndStaysAvailable) {
+  set_ring_of_cells(2);
+  validate_first_path();
+  send_from_gateway(GatewayStatus{.min_deadline = kWorkerStartTime + 24h});
+  request_plan(7);
+  send_from_phone(seal_frame());
+  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}}));
+  send_from_phone(make_discovery());
+  ASSERT_EQ(replies_.size(), 4);
+  for (const Reply& reply : replies_) {
+    EXPECT_TRUE(reply.get_frame<GatewayOfferFrame>().value().lacks_core);
+    EXPECT_FALSE(reply.get_frame<UnavailableFrame>());
+  }
+  send_from_gateway(GatewayStatus{.max_deadline = kWorkerStartTime + 24h});
+  EXPECT_FALSE(request_plan(7).get_frame<GatewayOfferFrame>().value().lacks_core);
 }
 
 TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
