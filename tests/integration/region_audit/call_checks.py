@@ -17,6 +17,8 @@ RECONNECTION_S = 10
 CORE_FAILOVER_S = 3
 # The retransmission timeout of a message that is 4 s old, as it can be when its phone moves.
 BACKOFF_TIMEOUT_S = 4
+# Two of the recorder's capture intervals.
+MAX_CAPTURE_DELAY_S = 0.1
 MIN_MESSAGE_SIZE = 300
 NOT_SENT_REASONS = {"no-trunk", "no-flow", "queue-full", "overload"}
 
@@ -136,14 +138,19 @@ def check_delay(record: RegionRecord) -> Iterator[str]:
 
 def check_refusals(record: RegionRecord) -> Iterator[str]:
     """P5: a request fails with "not sent" only if it was not delivered."""
-    index, reasons = CallIndex(record), collections.defaultdict(set)
+    index, refusals = CallIndex(record), collections.defaultdict(list)
     for refusal in record.gateway_refusals:
-        reasons[refusal.call_id, refusal.cseq].add(refusal.reason)
+        refusals[refusal.call_id, refusal.cseq].append(refusal)
     for entry in record.transactions:
         key = entry.call_id, entry.cseq
-        is_refused = entry.status_code in (480, 500) and reasons[key] and not entry.reason
-        if is_refused and reasons[key] <= NOT_SENT_REASONS and index.execution_times[key]:
-            yield f"{entry} got {reasons[key]}, but was executed"
+        # The core's own timeout gives 480 too, and a copy can be refused after it.
+        reasons = {
+            refusal.reason for refusal in refusals[key]
+            if refusal.time < entry.end_time + MAX_CAPTURE_DELAY_S
+        }
+        is_refused = entry.status_code in (480, 500) and reasons and not entry.reason
+        if is_refused and reasons <= NOT_SENT_REASONS and index.execution_times[key]:
+            yield f"{entry} got {reasons}, but was executed"
 
 
 def check_offline_answers(record: RegionRecord) -> Iterator[str]:
