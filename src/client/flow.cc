@@ -147,7 +147,9 @@ Result<ReceivedFrames, DropReason> Flow::receive_absence_notice(MonotonicTime no
                                                                 ByteView datagram,
                                                                 PlaintextBuffer& buffer) {
   CellSelector* const cells = paths_.find_cell_selector();
-  if (cells == nullptr || !cells->awaits_answer()) return DropReason::kAuthentication;
+  // While its home answers, that may still copy the record, and a new flow would lack a copy too.
+  if (cells == nullptr || !cells->awaits_answer() || !paths_.get_search().is_silent())
+    return DropReason::kAuthentication;
   const std::optional<ByteView> plaintext =
       open_datagram(derive_traffic_key(derive_absence_secret(renewal_key_), Direction::kDownlink,
                                        id_, header.epoch, sealer_.get_client_epoch()),

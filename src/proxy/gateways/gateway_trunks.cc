@@ -8,6 +8,8 @@
 namespace sigedge::proxy {
 namespace {
 
+// The gateways of all cells find a core that has returned within this time.
+constexpr Duration kCoreSettlingTime = 3s;
 // How long after its first trunk a worker waits for the others. Serving earlier would send copies
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
@@ -123,6 +125,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
   if (std::exchange(needs_detour_report_, false)) report_detours();
   update_serving(now);
+  if (count_live_trunks() != 0 && !reaches_core()) core_settles_at_ = now + kCoreSettlingTime;
   monitor_.handle_tick(now, std::bind_front(&GatewayTrunks::send_message, this));
   selector_.update_avoidance(monitor_);
   release_held_fragments(now);

@@ -92,6 +92,8 @@ class GatewayTrunks {
   // Returns whether there are enough live trunks to relay fragments.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool reaches_core() const { return selector_.reaches_core(); }
+  // Returns whether another cell may share the core, and not have noticed its return yet.
+  [[nodiscard]] bool is_core_settling(MonotonicTime now) const { return now < core_settles_at_; }
   [[nodiscard]] bool is_serving_endpoint(const EndpointId& endpoint) const {
     return is_serving_ && selector_.has_gateway(endpoint);
   }
@@ -145,6 +147,7 @@ class GatewayTrunks {
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
+  MonotonicTime core_settles_at_;
   bool is_serving_ = false;
   bool is_link_unreliable_ = false;
   bool needs_detour_report_ = false;

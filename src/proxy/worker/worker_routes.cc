@@ -185,7 +185,9 @@ void Worker::send_resync(const Flow& flow, const PhonePath& path, const Datagram
   if (const auto self = members.find(proxy_id_); self != members.end()) {
     frames.emplace_back(ProxyAddressFrame{self->second.select_address(path.address.ip.is_ipv4())});
   }
-  if (trigger.epoch == Epoch{} && !trunks_.reaches_core())
+  const bool is_guest = get_key_cell(flow.key_id) != view_.other_cells->get_local_id();
+  if (trigger.epoch == Epoch{} &&
+      (!trunks_.reaches_core() || (is_guest && trunks_.is_core_settling(now_))))
     frames.emplace_back(GatewayOfferFrame{.lacks_core = true});
   send_reply(flow.secret, path, trigger, frames);
 }

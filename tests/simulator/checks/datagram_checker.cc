@@ -79,6 +79,7 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
   if (is_absence_notice) {
     if (datagram->frames.size() != 1 || find_frame<ResyncFrame>(datagram->frames) == nullptr)
       throw Violation("P4", "datagram {} has no flow's key, and is no resync", encode_hex(bytes));
+    datagram->is_absence_notice = true;
     world_.count_event("notice of a missing copy");
   }
   return datagram;
@@ -87,6 +88,7 @@ std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
 void DatagramChecker::record_proxy_input(const Packet& packet,
                                          std::optional<ClusterTime> proxy_time) {
   Datagram& datagram = *packet.datagram;
+  ++unanswered_input_counts_[{packet.proxy, packet.path.address}];
   if (!datagram.is_authentic) return world_.count_event("altered datagram at a proxy");
 
   if (PathHistory& path = get_path_history(packet); !path.is_validated) {
@@ -130,6 +132,14 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
   if (reply != nullptr &&
       --flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[reply->timestamp] < 0) {
     throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
+  }
+  // Without the record, a proxy cannot tell whether the trigger was altered.
+  if (datagram.is_absence_notice) {
+    if (--unanswered_input_counts_[{packet.proxy, packet.path.address}] < 0 ||
+        datagram.bytes.size() >= 2 * (kDatagramHeaderSize + kAeadTagSize)) {
+      throw Violation("I7", "{} exceeds twice its trigger's size", describe_packet(packet));
+    }
+    return;
   }
   if (PathHistory& path = get_path_history(packet); !path.is_validated) {
     const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&

@@ -78,6 +78,8 @@ class DatagramChecker {
   World& world_;
   absl::flat_hash_map<FlowId, FlowHistory> flows_;
   absl::flat_hash_set<Bytes> derived_keys_;
+  // The datagrams from an address to a proxy, minus the notices of a missing copy.
+  absl::flat_hash_map<std::pair<const Host*, SocketAddress>, int> unanswered_input_counts_;
   absl::flat_hash_map<Epoch, ProcessId> epoch_owners_;
   // The distinct datagrams with a frame that reached any proxy, plus its returns, minus the
   // proxies' trunk messages with it.

@@ -20,6 +20,7 @@ struct Datagram {
   std::uint64_t echo = 0;
   FrameList frames;  // Refers to `plaintext`.
 
+  bool is_absence_notice = false;  // Its key derives from the renewal key.
   bool has_reached_proxy = false;
   bool is_accepted_by_phone = false;
 };

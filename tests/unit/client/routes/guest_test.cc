@@ -106,6 +106,14 @@ TEST_F(GuestTest, FlowWhoseHomeFailsBeforeItsFirstPlanIsReplacedInThePartner) {
   EXPECT_EQ(cluster_.connection_count, 3);
 }
 
+TEST_F(GuestTest, UncopiedFlowIsKeptWhileItsHomeAnswers) {
+  for (const int index : cluster_.partner_indexes) cluster_.proxies[index].has_record = false;
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = true;
+  cluster_.submit_message(500);
+  cluster_.run_for(5min);
+  EXPECT_EQ(cluster_.connection_count, 1);
+}
+
 TEST_F(GuestTest, OutageOfThePhonesLinkReplacesNoUncopiedFlow) {
   for (const int index : cluster_.partner_indexes) cluster_.proxies[index].has_record = false;
   for (Duration outage = 1s; outage < 50s; outage += 1300ms) {
@@ -172,6 +180,18 @@ TEST_F(GuestTest, PhoneKeepsItsRoutesWhileNeitherCellHasACore) {
   cluster_.run_for(2 * kGuestInterval);
   EXPECT_FALSE(cluster_.get_status().is_guest);
   EXPECT_EQ(cluster_.connection_count, 1);
+}
+
+// Expected to fail: a phone cannot tell a home that drops its datagrams from one that has failed.
+TEST_F(GuestTest, HomeThatFailsJustAfterAnOverloadIsLeftWithinTheTakeoverBound) {
+  cluster_.send_unprompted(cluster_.proxies[0], {OverloadFrame{}});
+  cluster_.run_for(20s);
+  set_home_running(false);
+  cluster_.proxies[3].is_running = false;
+  const Duration delay = cluster_.send_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, timing::kMaxTakeoverDelay), "delay");
+  cluster_.run_for(15s);
+  EXPECT_LT(cluster_.send_message(), timing::kMaxTakeoverDelay);
 }
 
 TEST_F(GuestTest, ProbeClassRanksCallsBeforeIdlePhones) {

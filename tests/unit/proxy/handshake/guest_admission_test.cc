@@ -88,6 +88,16 @@ TEST_F(GuestAdmissionTest, CellWithoutACoreSaysSoAndStaysAvailable) {
   EXPECT_FALSE(request_plan(7).get_frame<GatewayOfferFrame>().value().lacks_core);
 }
 
+TEST_F(GuestAdmissionTest, CoreThatHasJustReturnedAttractsNoGuest) {
+  set_ring_of_cells(2);
+  send_from_gateway(GatewayStatus{.min_deadline = kWorkerStartTime + 24h});
+  for (const bool is_settling : {true, false}) {
+    advance_time(2s);
+    send_from_phone(make_discovery());
+    EXPECT_EQ(replies_.back().get_frame<GatewayOfferFrame>().has_value(), is_settling);
+  }
+}
+
 TEST_F(GuestAdmissionTest, OwnPhoneIsToldThePartnerOnceAndAfterEachChange) {
   set_cluster_keys({{kKeyIdsPerCell + 1}});
   replace_phone("alice");
