@@ -7,14 +7,15 @@
 It ends when the worker is busy for under 35% of the predicted time, because the worker must have become faster. After seconds without admissions the load is low, and a worker under its quota runs at full speed, so that was true.
 A quota also stops a worker between batches, which counted as idle. The virtual-time test has a slow worker, not one that is stopped, and showed neither.
 
-The conclusion now needs a load of 70% of the capacity, and a gap of 6 ms between batches counts as busy. One run each, on a busy machine:
+The conclusion now needs a minimum load, and a gap of 6 ms between batches counts as busy. A trace then showed a second fault: the capacity was that of a backlog's last 250 ms, in which little is left to read, and was up to 40% too high.
 
-| | Before | Now |
-|---|---|---|
-| Calls admitted in each second from 20 to 35 s | 0 to 502, and under 32 in eight seconds | 23 to 227, and under 32 in one |
-| Refusals after the quota has ended | For 1 s | For 4 s |
+| Design, on a busy machine | Runs | Calls admitted in each second from 20 to 35 s | Refusals after the quota has ended |
+|---|---|---|---|
+| Before | 1 | 0 to 502, and under 32 in eight seconds | For 1 s |
+| A load of 70% | 3 | 14 to 228, and under 32 in one, one and three | For 4 to 6 s |
+| **50%, and a capacity from 2 s of backlog** | 2 | 22 to 193, and under 32 in none and one | For 2 s |
 
-The second row is the cost. The rate still swings, because the measured messages of a call swing between 14 and 25.
+The rate still dips about every 10 s, when the rising target finds the capacity. The onset is unchanged: the calls that the worker already has leave no room for 10 s.
 
 **Calls that ring after 15.5 s** are explained, by reading. A refusal that arrives after the application's first retransmission cannot be reported, since another copy may be under way. The application then repeats its INVITE until one is admitted, and 15.5 s is its fifth repetition.
 

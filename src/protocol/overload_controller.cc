@@ -40,11 +40,10 @@ constexpr Duration kMinOverloadDelay = 100ms;
 }  // namespace
 
 void ServiceTimeMeter::add_sample(Duration elapsed, double request_count) {
-  constexpr Duration kMinHistory = 250ms;
   constexpr double kMinRequestCount = 256;
   elapsed_ += elapsed;
   request_count_ += request_count;
-  if (elapsed_ >= 2 * kMinHistory && request_count_ >= 2 * kMinRequestCount) {
+  if (elapsed_ >= 2 * min_history_ && request_count_ >= 2 * kMinRequestCount) {
     elapsed_ /= 2;
     request_count_ /= 2;
   }

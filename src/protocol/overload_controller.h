@@ -22,6 +22,8 @@ class ServiceTimeMeter {
   // A longer batch contains a pause, and says nothing about the cost of a request.
   static constexpr Duration kMaxBatchDuration = 120ms;
 
+  explicit ServiceTimeMeter(Duration min_history = 250ms) : min_history_(min_history) {}
+
   void add_sample(Duration elapsed, double request_count);
   [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
   [[nodiscard]] double get_rate_per_s() const {
@@ -33,6 +35,7 @@ class ServiceTimeMeter {
   [[nodiscard]] double get_utilization() const;
 
  private:
+  Duration min_history_;
   // The initial values only prevent a division by 0.
   Duration elapsed_ = 100us;
   double request_count_ = 10;

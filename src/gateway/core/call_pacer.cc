@@ -17,9 +17,9 @@ constexpr double kInitialUtilization = 0.9;
 constexpr double kUtilizationIncreasePerS = 0.02;
 constexpr double kMinCallUtilization = 0.1;
 // A worker that is busy for a smaller part of the predicted time has become faster. A CPU quota
-// stops it only near its capacity, and also between batches.
+// stops it only at a high load, and also between batches.
 constexpr double kMinBusyRatio = 0.35;
-constexpr double kMinMeasuredUtilization = 0.7;
+constexpr double kMinMeasuredUtilization = 0.5;
 constexpr Duration kMinPause = 6ms;
 constexpr Duration kHoldTime = 1s;
 constexpr Duration kMaxBurst = 400ms;

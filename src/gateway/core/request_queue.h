@@ -89,7 +89,9 @@ class RequestQueue {
   OverloadController controller_;
   WorkClassifier classifier_;
   ServiceTimeMeter meter_;
-  ServiceTimeMeter throughput_meter_;  // Of all messages, with the time of reading them.
+  // Of all messages, with the time of reading them. The end of a backlog has little to read, so
+  // its history is longer.
+  ServiceTimeMeter throughput_meter_{2s};
   CallPacer calls_;
   // In the order of service.
   Entries established_;  // Only from phones. They cause the core's.

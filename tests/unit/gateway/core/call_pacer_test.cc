@@ -38,7 +38,7 @@ class CallPacerTest : public testing::Test {
 };
 
 TEST_F(CallPacerTest, ContinuesWhileTheLoadIsTooLowToShowAQuota) {
-  EXPECT_TRUE(is_pacing_after_load(0.5, 1ms));
+  EXPECT_TRUE(is_pacing_after_load(0.4, 5ms));
 }
 
 TEST_F(CallPacerTest, ContinuesWhileTheWorkerIsStoppedBetweenBatches) {
