@@ -52,7 +52,7 @@ void FragmentQueue::start_batch(MonotonicTime now, std::size_t max_served_count,
   }
   if (is_busy_) meter_expires_at_ = now + kMeterLifetime;
   if (now >= meter_expires_at_) {
-    meter_ = {};
+    meter_ = ServiceTimeMeter();
     meter_expires_at_ = kNoDeadline;
   }
   meter_.count_served(elapsed, served_count_);
