@@ -233,9 +233,11 @@ def test_nested_process_call_is_ignored(cluster, core):
 
 
 @pytest.mark.parametrize("status_code, exit_status", [(407, 0), (501, 0), (408, 1), (503, 1)])
-def test_probe_fails_when_the_core_cannot_serve(cluster, core, tmp_path, status_code, exit_status):
+def test_probe_fails_when_the_core_cannot_serve(start_cluster, tmp_path, status_code, exit_status):
+    # The module's core may still hold an earlier test's message.
+    cluster = start_cluster(core_transport="tcp")
     command = [SIGEDGE, "probe", "--config", cluster.agent_config_path]
-    with ChildProcess(command, tmp_path / "probe.log") as probe:
+    with open_tcp_core(cluster) as core, ChildProcess(command, tmp_path / "probe.log") as probe:
         core.send_message(core.receive_message().make_response(status_code), core.last_source)
         assert probe.wait(timeout=30) == exit_status
     assert "SIP/2.0 " in probe.read_log()
