@@ -125,8 +125,11 @@ void PathSearch::send_due_attempt(PathContext& context, Carrier carrier) {
   if (attempt.route == nullptr)
     return context.output.send_discovery(context.now, attempt.carrier, {});
   attempt.route->path.attempt_count = 1;
-  context.output.send_keepalive(context.now, *attempt.route,
-                                {attempt.carrier, TrafficClass::kKeepalive});
+  // An overloaded proxy sheds keepalives, but this one's reply saves it a TCP connection.
+  const TrafficClass traffic_class = context.has_pending_messages && !is_outage
+                                         ? TrafficClass::kPathCheck
+                                         : TrafficClass::kKeepalive;
+  context.output.send_keepalive(context.now, *attempt.route, {attempt.carrier, traffic_class});
 }
 
 // A proxy drops no datagram that comes on TCP, so every second discovery tries that.
