@@ -12,8 +12,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kTargetDelay = 120ms;
-// The loop is stable while a new fraction takes effect within twice this.
-constexpr Duration kHalvingDelay = 400ms;
 constexpr Seconds kIntegralTime = 4s;
 // A longer delay is left from the onset, and says nothing about the present load.
 constexpr double kMaxIntegratedError = 1.5;
@@ -37,7 +35,7 @@ void LinkController::update_fraction(Duration elapsed, Duration delay) {
     return;
   }
   allowance_ = 0s;
-  const double error = 1.0 * (delay - kTargetDelay) / kHalvingDelay;
+  const double error = 1.0 * (delay - kTargetDelay) / halving_delay_;
   integral_ += std::min(error, kMaxIntegratedError) * (elapsed / kIntegralTime) -
                kIdleAcceleration * Seconds(idle_time_).count() * Seconds(elapsed).count();
   integral_ = std::clamp(integral_, 0.0, kMaxIntegral);

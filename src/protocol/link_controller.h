@@ -10,7 +10,9 @@ namespace sigedge {
 // drains (journal/1600-load-until-something-gives.md). It performs no I/O and reads no clock.
 class LinkController {
  public:
-  explicit LinkController(Duration max_allowance = 3600ms) : max_allowance_(max_allowance) {}
+  // The loop is stable while a new fraction takes effect within twice `halving_delay`.
+  explicit LinkController(Duration max_allowance = 3600ms, Duration halving_delay = 400ms)
+      : max_allowance_(max_allowance), halving_delay_(halving_delay) {}
 
   void update_fraction(Duration elapsed, Duration delay);
 
@@ -20,6 +22,7 @@ class LinkController {
   void update_allowance(Duration elapsed, Duration delay);
 
   Duration max_allowance_;
+  Duration halving_delay_;
   Duration allowance_ = max_allowance_;  // The delay at which the control starts.
   Duration peak_delay_{};                // Of the present queue.
   Duration time_since_peak_{};

@@ -23,7 +23,7 @@ class LinkAdmission {
   [[nodiscard]] Duration get_delay() const { return get_fraction() < 1 ? delay_ : 0s; }
 
  private:
-  LinkController controller_{/*max_allowance=*/0s};
+  LinkController controller_{/*max_allowance=*/0s, /*halving_delay=*/100ms};
   MonotonicTime updated_at_;
   Duration delay_{};
   // Both decay exponentially.
