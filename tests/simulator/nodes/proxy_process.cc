@@ -52,14 +52,13 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
 void ProxyProcess::receive_packet(const Packet& packet) {
   world_.trace_packet("received", packet);
   const bool is_copy = packet.datagram->has_reached_proxy;
-  world_.datagram_checker.record_proxy_input(packet, workers_.front().read_cluster_time());
-
   ByteReader reader(packet.datagram->bytes);
   reader.read_bytes(kDatagramFlowIdOffset + kFlowIdShardOffset);
   // I5 must not depend on the kernel's steering, so some copies go to a random worker.
   WorkerThread& worker = is_copy && world_.random.generate_bool(30)
                              ? world_.random.choose_element(workers_)
                              : workers_[select_worker(reader.read_u8(), workers_.size())];
+  world_.datagram_checker.record_proxy_input(packet, worker.read_cluster_time());
   worker.receive_packet(packet);
 }
 
