@@ -27,4 +27,7 @@ The extended grant now lists two of them. A phone waits 2 s before it uses those
 
 The audit no longer exempts such phones' requests, and `sigedge-load` allows their handshake one interval plus 20 s instead of three intervals plus 75 s.
 
-**Cost.** While a new partner is being filled, a home's pause of two seconds makes its senders handshake, where they used to wait. The simulator's profile `region` has no flow that young, so only the audit, the scenario and unit tests cover the notice.
+**Cost.** While a new partner is being filled, a home's pause of two seconds makes its senders handshake, where they used to wait.
+
+**Checked.** With 100 new flows a second in the lost region, all 14 uncopied phones met the new bound. The simulator's profile `cells` sent 534 notices in 2,000 seeds. Its check of I7 failed on one that answered an altered datagram, which a proxy without the record
+cannot recognise. It now counts notices against all datagrams from an address, and bounds their size.

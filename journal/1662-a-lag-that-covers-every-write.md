@@ -16,7 +16,16 @@ question is asked again. A store's lag is at least the age of its oldest such wr
 
 A first sketch released a write as soon as the sender had it. That hides a record that repair has just delivered, and one whose sender fails before it has sent it.
 
-The unit tests' check now counts from the write, with no allowance for repair. That includes the random faults in both cells, which had 15 s.
+The unit tests' check now counts from the write, with no allowance for repair. That includes the random faults in both cells, which had 15 s. 300 seeds of those pass.
+
+`store_benchmark --stores 3 --proxies 3 --records 50000 --writes-per-s 4000 --reads-per-write 3 --reads-per-s 0 --duration-s 8 --partner-rtt-ms 80`, on three CPUs of a busy machine, two runs each in turn:
+
+| | Before | After |
+|---|---|---|
+| Cores of a home's store, steady | 0.086, 0.105 | 0.122, 0.113 |
+| The same, while the partner is cut off | 0.090, 0.113 | 0.127, 0.139 |
+| Lag, steady: median; maximum | 0.40, 0.42 s; 0.60, 0.60 s | 0.53, 0.54 s; 0.68, 0.66 s |
+| Maximum lag with one store killed | 0.75, 0.78 s | 0.96, 1.08 s |
 
 **Limits.** The record still waits for repair; only the metric has changed. The list is in memory, so a record that missed its sender is hidden until repair if both other replicas restart meanwhile. A write that the sender's own lag has covered for 30 s is
 dropped from the list, which bounds it during a cut.
