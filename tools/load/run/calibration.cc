@@ -6,7 +6,7 @@ namespace {
 // By these times, a gateway has used up its burst allowance. A call causes most of its work seconds
 // after its admission. The measurement takes as long again.
 constexpr Duration kMessageSettlingTime = 7s;
-constexpr Duration kCallSettlingTime = 12s;
+constexpr Duration kCallSettlingTime = 18s;
 // A slight overload keeps the nodes busy, and its refusals cost them little.
 constexpr double kLoadFactor = 1.25;
 constexpr double kMinLoadFactor = 1.05;
