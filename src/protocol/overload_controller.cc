@@ -112,7 +112,8 @@ void OverloadController::update_level(MonotonicTime now, const QueueDelays& dela
         std::min(fractions[index], get_max_fraction(static_cast<WorkClass>(index)));
     level_.fractions[index] = static_cast<std::uint16_t>(fraction * AdmissionLevel::kAll);
   }
-  const Duration total_delay = delay + std::max(delays.link - timing::kMaxTrunkDelay, 0us);
+  // A request and its acknowledgements pass the link four times, and wait for TCP's window.
+  const Duration total_delay = delay + 4 * std::max(delays.link - timing::kMaxTrunkDelay, 0us);
   level_.queue_delay =
       total_delay < kMinReportedDelay ? 0s : std::min(total_delay, 2 * kMaxBurstAllowance);
   if (total_delay >= kMinOverloadDelay || standing_delay > kNewCallTarget || link_fraction < 1) {
