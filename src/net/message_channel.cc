@@ -210,6 +210,8 @@ bool MessageChannel::send_message(ByteView message) {
 
 void MessageChannel::set_max_unsent_size(int size) { state_->stream.set_max_unsent_size(size); }
 
+void MessageChannel::set_send_buffer_size(int size) { state_->stream.set_send_buffer_size(size); }
+
 void MessageChannel::set_reno_enabled(bool is_enabled) {
   state_->stream.set_reno_enabled(is_enabled);
 }

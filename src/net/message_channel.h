@@ -64,8 +64,9 @@ class MessageChannel {
   // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
   // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
   bool send_message(ByteView message);
-  // These three are as in TcpStream.
+  // These four are as in TcpStream.
   void set_max_unsent_size(int size);
+  void set_send_buffer_size(int size);
   void set_reno_enabled(bool is_enabled);
   void set_read_paused(bool is_paused);
 

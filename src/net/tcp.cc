@@ -321,6 +321,10 @@ void TcpStream::set_max_unsent_size(int size) {
   set_socket_option(state_->socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
 }
 
+void TcpStream::set_send_buffer_size(int size) {
+  set_socket_option(state_->socket, SOL_SOCKET, SO_SNDBUF, size);
+}
+
 void TcpStream::set_reno_enabled(bool is_enabled) {
   net::set_reno_enabled(state_->socket, is_enabled);
 }

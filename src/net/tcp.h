@@ -109,6 +109,8 @@ class TcpStream {
   void set_keepalive_time(Duration idle_time);
   // The kernel takes no more from the write queue while it has about `size` unsent bytes.
   void set_max_unsent_size(int size);
+  // Limits the unsent and unacknowledged bytes in the kernel, which then no longer adapts that.
+  void set_send_buffer_size(int size);
   void set_reno_enabled(bool is_enabled);
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);

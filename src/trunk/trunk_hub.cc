@@ -207,8 +207,10 @@ net::SegmentCounts TrunkHub::measure_link(MonotonicTime now, Connection& connect
     connection.reordering_delay = {};
   }
   connection.shared->link_delay = std::max(counts.queue_delay, connection.reordering_delay);
-  if (connection.link.add_sample(now, counts))
+  if (connection.link.add_sample(now, counts)) {
     connection.channel.set_reno_enabled(!connection.link.is_congested());
+    connection.channel.set_send_buffer_size(connection.link.get_send_buffer_size());
+  }
   return counts;
 }
 

@@ -88,6 +88,17 @@ TEST(WriteIntervalTest, GrowsWithAQueueButNotWithDelayedAcknowledgements) {
   EXPECT_LT(compute_congested_write_interval(3s), timing::kPingInterval / 2);
 }
 
+TEST(LinkConditionTest, SendBufferIsSmallUntilOneSecondAfterAQueue) {
+  const MonotonicTime start{1h};
+  LinkCondition link;
+  const int normal_size = link.get_send_buffer_size();
+  EXPECT_TRUE(link.add_sample(start, {.queue_delay = 81ms}));
+  EXPECT_FALSE(link.add_sample(start + 900ms, {}));
+  EXPECT_LT(link.get_send_buffer_size(), normal_size / 10);
+  EXPECT_TRUE(link.add_sample(start + 1s, {}));
+  EXPECT_EQ(link.get_send_buffer_size(), normal_size);
+}
+
 TEST(LinkConditionTest, IsCongestedForThirtySecondsAfterLossWithoutAQueue) {
   const MonotonicTime start{1h};
   LinkCondition link;

@@ -1,0 +1,1 @@
+# 1706: Reno behind a gateway's own queue
