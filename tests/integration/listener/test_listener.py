@@ -218,6 +218,22 @@ def test_callee_gets_the_bye_at_another_listener(cluster, core, make_client, rep
     assert client.receive_message().get_value("Call-ID") == invite.get_value("Call-ID")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the earlier listener knew the request"
+)
+def test_reconnected_client_gets_no_copy_of_an_answered_request(cluster, core, make_client):
+    client = make_client().connect(cluster.listeners[0])
+    request = register_client(client, core).make_request(core)
+    core.send_message(request)
+    client.send_message(client.receive_final_message(request).make_response())
+    assert core.receive_final_message(request).status_code == 200
+    client.close()
+    register_client(client.connect(cluster.listeners[1]), core)
+    core.send_message(request, Peer(cluster.gateways[1].address, "tcp"))
+    with pytest.raises(TimeoutError):
+        client.receive_message(timeout_s=5)
+
+
 def test_latest_connection_wins_over_one_that_seems_open(cluster, core, make_client):
     stale = make_client().connect(cluster.listeners[0])
     binding = register_client(stale, core)
