@@ -66,7 +66,8 @@ class PathModel {
   [[nodiscard]] CellSelector* find_cell_selector() const { return cells_.get(); }
   // Returns whether `route` is the first in another cell, and its plan is still to come.
   [[nodiscard]] bool is_cell_entry(const Route& route) const {
-    return route.entry.proxy_id == cell_entry_id_ && route.path.timeout_count == 0;
+    return cell_entry_id_ != ProxyId{} && route.entry.proxy_id == cell_entry_id_ &&
+           route.path.timeout_count == 0;
   }
   [[nodiscard]] MonotonicTime get_call_deadline() const { return call_deadline_; }
   PathSearch& get_search() { return search_; }

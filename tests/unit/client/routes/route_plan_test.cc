@@ -35,6 +35,16 @@ TEST_F(RoutePlanTest, RoundHasThreeKeepalivesAndOneReplyFromEachProxyInTurn) {
   EXPECT_EQ(latest_report.open_count, 3);
 }
 
+TEST_F(RoutePlanTest, ProxyWithIdZeroTimesOutLikeAnyOther) {
+  Proxy& proxy = proxies[listed_indexes[0]];
+  proxy.id = ProxyId{};
+  connect_until_end_of_round();
+  lose_proxy(proxy);
+  EXPECT_EQ(send_message(), kRtt);
+  run_for(5min);
+  EXPECT_EQ(connection_count, 1);
+}
+
 TEST_F(RoutePlanTest, LossOfAZoneLowersThePacketRateAtOnce) {
   for (const int index : listed_indexes) {
     connect_until_end_of_round();
