@@ -55,7 +55,10 @@ void test_trunk_message(ByteView input) {
                   (envelope->sender_index < 20 && envelope->receiver_mask >> 10 == 0));
   }
   check_round_trip(input.first(std::min(input.size(), kMaxTrunkMessageSize)), decode_trunk_message,
-                   [](const TrunkMessage& message) {
+                   [](TrunkMessage message) {
+                     // A sender's zone is a name, which leaves room for the extensions.
+                     if (auto* status = std::get_if<ProxyStatus>(&message))
+                       status->zone = status->zone.substr(0, 63);
                      TrunkMessageBuffer buffer;
                      return copy_bytes(encode_trunk_message(message, buffer));
                    });
