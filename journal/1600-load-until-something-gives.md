@@ -68,3 +68,8 @@ The run is invalid from six times on, because three generators dropped packets. 
 - **Phones' retransmissions filled the proxies' links.** First copies and keepalives need 2.4 million datagrams a second at ten times. A phone that sends one message has no window to shrink, and its refusal waits in the same queue.
 
 By count, ten times exceeds these links whatever the design: keepalives, first copies and one answer to each are 120,000 packets/s a proxy, before any downlink.
+
+## The third run
+
+**Question.** Since then, a gateway measures the wait in its core's sockets, a proxy [refuses messages that fill its own link](1720-a-proxys-own-link.md), and phones try TCP later. Does the cell now keep its goodput at six and ten times, and recover?
+It uses the machines of the final run of the deployment.
