@@ -72,4 +72,4 @@ By count, ten times exceeds these links whatever the design: keepalives, first c
 ## The third run
 
 **Question.** Since then, a gateway measures the wait in its core's sockets, a proxy [refuses messages that fill its own link](1720-a-proxys-own-link.md), and phones try TCP later. Does the cell now keep its goodput at six and ten times, and recover?
-It uses the machines of the final run of the deployment.
+**It was not run,** because the deployment's own run [had to be repeated](1602-full-size-on-the-final-code.md). Those changes are measured on one machine only.
