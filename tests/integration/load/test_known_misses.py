@@ -11,6 +11,8 @@ REASONS_BY_SCENARIO = {
     "routes/two-proxies-together": "a message whose two routes have failed waits for a timeout",
     "routes/two-proxies-1500-ms": "a message whose two routes have failed waits for a timeout",
     "routes/two-slow-links-other-faults": "one zone lacks the capacity for all routes",
+    "routes/two-proxies-loss-symmetric-nat": "a lost datagram delays a route by a round",
+    "routes/two-slow-links-loss": "lost datagrams delay a second route, or cause a duplicate",
     "routes/deep-queues": "second and third routes wait for capacity",
     "routes/shared-links": "second routes wait for capacity, and a few messages are late or lost",
     "routes/small/deep-queues": "third routes return late",
@@ -57,6 +59,10 @@ VIOLATION_PREFIXES_BY_SCENARIO = {
     "routes/two-proxies-together": "expect.max_added_delay_p999_ms",
     "routes/two-proxies-1500-ms": "expect.max_added_delay_p999_ms",
     "routes/two-slow-links-other-faults": ("P2: a phone got no", "expect.min_all_routes_percent"),
+    "routes/two-proxies-loss-symmetric-nat": (
+        "P2: a phone got no", "expect.min_all_routes_percent",
+    ),
+    "routes/two-slow-links-loss": ("P2: a phone got no second", "I8: "),
     "routes/deep-queues": ("P2: a phone got no", "expect.min_all_routes_percent"),
     "routes/shared-links": (
         "P2: a phone got no", "P2: a message was", "expect.min_all_routes_percent",
