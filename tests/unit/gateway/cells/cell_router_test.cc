@@ -320,6 +320,24 @@ TEST_F(CellRouterTest, UsesAnotherGatewayOfTheCellAfterEachCrash) {
   EXPECT_THAT(phone_input_, testing::SizeIs(8));
 }
 
+// Expected to fail: a cell counts as unreachable until the next attempt to link has succeeded.
+TEST_F(CellRouterTest, ForwardsARequestThatFollowsTheEndOfACutAtOnce) {
+  start_cells();
+  phones_[0] = Phone::kPresent;
+  send_request("MESSAGE", 2, 0, 1s);
+  for (const std::size_t index : {0, 1}) {
+    gateways_[index].refuses_links = true;
+    reset_links(gateways_[index]);
+  }
+  advance_time(60s);
+  for (Gateway& gateway : gateways_) gateway.refuses_links = false;
+  send_request("MESSAGE", 2, 0, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(phone_input_, testing::SizeIs(2)), "phone_input_");
+  const std::size_t count = phone_input_.size();
+  send_request("MESSAGE", 2, 0, 1s);
+  EXPECT_THAT(phone_input_, testing::SizeIs(count + 1));
+}
+
 TEST_F(CellRouterTest, LeavesADrainingGateway) {
   start_cells();
   phones_[0] = Phone::kPresent;
