@@ -148,7 +148,8 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
   }
   if (find_frame<ResyncFrame>(datagram.frames) != nullptr) return;  // It echoes a dropped datagram.
   ProcessHistory& history = get_process_history(packet);
-  history.highest_echo = std::max(history.highest_echo, datagram.echo);
+  std::uint64_t& highest_echo = history.highest_echoes[datagram.header.client_epoch];
+  highest_echo = std::max(highest_echo, datagram.echo);
   history.has_address |= has_message_frame(datagram) || has_validation_flag(datagram);
 }
 
@@ -227,7 +228,8 @@ bool DatagramChecker::has_valid_address_token(const Packet& packet,
     return false;
   }
   return proof->token == flow.address_token && packet.path.address.ip == flow.handshake_ip &&
-         datagram.header.sequence_number > get_process_history(packet).highest_echo;
+         datagram.header.sequence_number >
+             get_process_history(packet).highest_echoes[datagram.header.client_epoch];
 }
 
 // A prompt may go to an address that an earlier process of the same proxy has validated.

@@ -47,7 +47,7 @@ class DatagramChecker {
 
   // What one proxy process has revealed about its state of a flow.
   struct ProcessHistory {
-    std::uint64_t highest_echo = 0;
+    std::map<ClientEpoch, std::uint64_t> highest_echoes;
     bool has_address = false;
   };
 
