@@ -21,7 +21,7 @@ def run_variant(output_directory, name, replacements, directory="congestion/smal
     report_path = output_directory / "report.json"
     result = run_command(
         SIGEDGE_LOAD, "run", scenario_path, "--report", report_path,
-        "--dir", output_directory / "cluster", expected_status=None, timeout_s=600,
+        expected_status=None, timeout_s=600,
     )
     assert report_path.exists(), result.stderr
     report = json.loads(report_path.read_text())

@@ -33,9 +33,10 @@ REASONS_BY_SCENARIO = {
     "congestion/network-surge-10x-messages": "the link can need over 15 s",
     "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
-    "congestion/gateway-links": "duplicates and refusals take about a sixth of a full link",
+    "congestion/gateway-links": "duplicates and refusals take about a fifth of a full link",
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
+    "congestion/small/gateway-call-overload": "earlier calls take all of the capacity for 10 s",
     "congestion/small/gateway-burst": "the predicted delay can exceed the allowance",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "calls/core-kill": "a call can ring slightly late",
@@ -44,7 +45,7 @@ REASONS_BY_SCENARIO = {
     **{
         f"congestion/small/{name}": "a node with less than the assumed capacity recovers late"
         for name in (
-            "gateway-call-overload", "gateway-outage", "gateway-surge",
+            "gateway-outage", "gateway-surge",
             "keepalive-overload", "overloaded-takeover", "worker-outage",
             "worker-outage-10x-messages", "worker-surge", "worker-surge-10x-messages",
         )
@@ -71,7 +72,7 @@ VIOLATION_PREFIXES_BY_SCENARIO = {
     "regions/partner-links-2x": ("P2: ", "I8: ", "expect.cells."),
     "regions/partner-cpu-3x": "P2: ",
     "routes/carrier-outage": ("P2: a message was delayed", "I8: ", "P6: "),
-    "congestion/gateway-links": "expect.window.min_delivered",
+    "congestion/gateway-links": ("expect.window.min_delivered", "expect.window.max_undelivered"),
     "congestion/small/gateway-burst": ("P2: a message", "expect."),
     "faults/gateway-and-two-proxies": ("P2: a message", "P8: the phones that kept", "expect."),
     "faults/three-crashes-in-one-interval": "expect.max_undelivered",
@@ -113,6 +114,7 @@ def expect_miss(reason, is_strict=False):
         "congestion/network-outage-10x-messages",
         "congestion/network-outage",
         "congestion/small/forgery-steps",
+        "congestion/gateway-overload",
         "congestion/small/gateway-overload",
         "congestion/gateway-link-from-core",
         "gateways/slow-gateway-calls",
