@@ -21,7 +21,7 @@ The rate still dips about every 10 s, when the rising target finds the capacity.
 
 ## The burst
 
-`congestion/small/gateway-burst` refused 0.2 to 15% of its messages in seven runs. A trace of one, at the end of reading the burst:
+`congestion/small/gateway-burst` refused 0.2 to 15% of its messages in ten runs. A trace of one, at the end of reading the burst:
 
 | | Predicted | True |
 |---|---|---|

@@ -55,6 +55,12 @@ def test_zone_loss_after_the_crash_of_a_zones_only_gateway_adds_no_delay(tmp_pat
     check_violations(report, "max_takeover_p999_ms")
 
 
+@expect_miss("what the gateway already has waits for TCP's retransmissions, and is repeated")
+def test_sudden_heavy_loss_on_a_gateways_link_causes_no_duplicate(tmp_path):
+    replacements = {"rate_per_s = 8000": "rate_per_s = 1000"}
+    check_violations(run_variant(tmp_path, "lossy-gateway", replacements, "gateways"), "I8: ")
+
+
 def test_call_overload_leaves_no_phone_ringing(tmp_path):
     replacements = {
         "assumed_capacity_per_s = 145": "",
