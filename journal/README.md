@@ -601,7 +601,25 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1563](1563-containers.md) Containers and Kubernetes
 - [1564](1564-resumption-measured-again.md) Resumption, measured again
 - [1600](1600-load-until-something-gives.md) Raising a cell's load until something gives
+- [1601](1601-three-full-regions.md) Three regions with 12 million phones
+- [1602](1602-full-size-on-the-final-code.md) Twelve million phones on the final code
+- [1603](1603-a-hundred-thousand-seeds.md) 100,000 new seeds
 - [1620](1620-directories-by-job.md) Directories by job, tests by feature
 - [1621](1621-shared-nat.md) One NAT, and two independent checks of P2
+- [1641](1641-late-routes.md) Two routes that came a round late
+- [1642](1642-presumed-privacy.md) Presumed privacy no longer hides a dialog
+- [1643](1643-window-of-undeliverable-messages.md) Undeliverable messages filled the congestion window
+- [1661](1661-a-partner-that-lacks-the-record.md) A partner that lacks the record
+- [1662](1662-a-lag-that-covers-every-write.md) A lag that covers every write
+- [1663](1663-leaving-a-cell.md) When a phone leaves a cell, and what it takes along
+- [1700](1700-the-node-of-an-unacknowledged-request.md) The node of an unacknowledged request
 - [1701](1701-what-a-call-costs.md) Pacing calls by what a call costs
 - [1702](1702-a-dead-third-route.md) A retransmission through a dead third route
+- [1704](1704-the-cores-send-queue.md) The wait in the core's own sockets
+- [1705](1705-quota-and-bursts.md) Pacing calls under a CPU quota, and the burst again
+- [1706](1706-reno-behind-a-queue.md) Reno behind a gateway's own queue
+- [1720](1720-a-proxys-own-link.md) A proxy's own link
+- [1721](1721-late-refusals-and-outages.md) Late refusals, and the end of an outage
+- [1740](1740-profile-of-the-mix.md) The profile of the production mix
+- [1741](1741-small-gains.md) What did not make the mix cheaper
+- [1742](1742-against-0.4.0.md) Three alternating runs against 0.4.0
