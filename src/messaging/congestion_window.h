@@ -29,11 +29,8 @@ class CongestionWindow {
 
   // Retransmissions that the peer never acknowledges must not stop the acknowledgements by which
   // the window grows, so beside them first transmissions may exceed it by kMinSize fragments.
-  [[nodiscard]] bool try_use_reserve(std::size_t count) {
-    if (reserved_count_ >= kMinSize) return false;
-    reserved_count_ += count;
-    return true;
-  }
+  [[nodiscard]] bool has_reserve() const { return reserved_count_ < kMinSize; }
+  void use_reserve(std::size_t count) { reserved_count_ += count; }
   void release_reserve(std::size_t count) { reserved_count_ -= count; }
 
   // Precedes remove_fragments() for that message.

@@ -398,18 +398,14 @@ bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage
 
 bool MessageSender::try_enter_window(MonotonicTime now, PendingMessage& message) {
   PeerMessages& peer = *message.peer_messages;
-  if (message.window_state == WindowState::kOutside && peer.window.is_full() &&
-      !message.first_sent_at && peer.timed_out_count != 0) {
-    message.uses_window_reserve = peer.window.try_use_reserve(count_fragments(message.content));
-  }
-  if (message.window_state == WindowState::kOutside &&
-      (!peer.window.is_full() || message.uses_window_reserve)) {
+  if (message.window_state == WindowState::kOutside && !peer.window.is_full()) {
     peer.window.add_fragments(count_fragments(message.content));
   } else if (message.window_state <= WindowState::kWaiting) {
     peer.waiting_times.try_emplace({message.priority, message.expires_at, message.number}, now);
     message.window_state = WindowState::kWaiting;
-    message.has_waited = true;
     set_timer(message, message.expires_at);
+    release_waiting_messages(peer);
+    message.has_waited |= message.window_state == WindowState::kWaiting;
     return false;
   }
   message.window_state = WindowState::kInFlight;
@@ -426,12 +422,31 @@ void MessageSender::leave_window(PendingMessage& message) {
   if (std::exchange(message.uses_window_reserve, false))
     peer.window.release_reserve(count_fragments(message.content));
   message.window_state = WindowState::kOutside;
-  while (!peer.waiting_times.empty() && !peer.window.is_full()) {
-    const auto entry = peer.waiting_times.extract(peer.waiting_times.begin());
-    PendingMessage& released = peer.messages.at(std::get<2>(entry.key()));
+  release_waiting_messages(peer);
+}
+
+// The reserve also goes to the first message in the queue that may use it, which keeps their order.
+void MessageSender::release_waiting_messages(PeerMessages& peer) {
+  const auto get_message = [&](const auto& entry) -> PendingMessage& {
+    return peer.messages.at(std::get<2>(entry.first));
+  };
+  while (!peer.waiting_times.empty()) {
+    auto entry = peer.waiting_times.begin();
+    const bool needs_reserve = peer.window.is_full();
+    if (needs_reserve) {
+      if (peer.timed_out_count == 0 || !peer.window.has_reserve()) return;
+      entry = std::ranges::find_if(peer.waiting_times, [&](const auto& candidate) {
+        return !get_message(candidate).first_sent_at;
+      });
+      if (entry == peer.waiting_times.end()) return;
+    }
+    PendingMessage& released = get_message(*entry);
     released.window_state = WindowState::kReleased;
+    released.uses_window_reserve = needs_reserve;
+    if (needs_reserve) peer.window.use_reserve(count_fragments(released.content));
     peer.window.add_fragments(count_fragments(released.content));
-    set_timer(released, entry.mapped());
+    set_timer(released, entry->second);
+    peer.waiting_times.erase(entry);
   }
 }
 

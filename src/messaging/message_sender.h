@@ -250,6 +250,7 @@ class MessageSender {
   bool try_enter_window(MonotonicTime now, PendingMessage& message);
   // Releases the waiting messages for which there is then room.
   void leave_window(PendingMessage& message);
+  void release_waiting_messages(PeerMessages& peer);
   void transmit_message(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
   // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
   // it has tried every route.
