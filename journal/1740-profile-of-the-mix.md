@@ -52,4 +52,4 @@ Only longer batches avoid this, and [the goal of 4 ms](1441-polled-event-loops.m
 | A replacement that costs nothing | 0.19 | 17% |
 | Copy mode, as measured in 1442 | 0.04 to 0.11 | 4 to 10% |
 
-The estimate holds. Half of Kamailio's time with busy connections is 0.52 of this one, or 48% less, so even the first row would not reach it. Against idle connections, the measured gain would take the [median ratio](1742-against-0.4.0.md) from 0.56 to between 0.50 and 0.54, for a back end that cannot be the default. Not built.
+The estimate holds. Half of Kamailio's time with busy connections is 0.52 of this one, or 48% less, so even the first row would not reach it. Against idle connections, the measured gain would take the [median ratio](1742-against-0.4.0.md) from 0.62 to between 0.56 and 0.60, for a back end that cannot be the default. Not built.

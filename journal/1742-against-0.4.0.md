@@ -29,6 +29,27 @@ The VM's CPUs waited 10, 2 and 17 s for the host's in 0.4.0's runs, and 2, 1 and
 | | 3.5 | 4.1, 3.5, 4.4 | 4.8, 5.1, 5.8 |
 | With moderation | 3.5 | 3.2, 3.0, 2.7 | 4.0, 4.0, 4.3 |
 
+## Three more runs
+
+These are fb432fe1, which has later changes to overload control, on another VM of that kind. 0.4.0 alternated with them only for the first row. The host was contended at first: the VM's CPUs waited 140, 21 and 5 s, and 296, 16 and 4 s in 0.4.0's runs of 25 s.
+
+| | OpenSSL 3.5 | 3.0 |
+|---|---|---|
+| Added delay on the loopback interface, p99 in ms | 4.4, 3.3, 3.3. 0.4.0: 32.3, 2.4, 1.6 | |
+| The mix, in cores | 1.08, 1.08, 1.09 | 1.26, 1.26, 1.16 |
+| With moderation | 0.98, 1.00, 1.04 | |
+| Kamailio: idle; busy | | 1.75, 1.80, 1.80; 1.29, 1.23, 1.24 |
+| With moderation | | 1.54, 1.59, 1.48; 1.10, 1.14, 1.05 |
+| The ratio: idle; busy | | 0.72, 0.70, 0.65; 0.97, 1.02, 0.94 |
+| A new flow in a storm, in µs | 870, 936, 909 | 1,151, 1,206, 1,228 |
+| At 167 a second | 1,506, 1,420, 1,477 | 1,818, 1,545, 1,968 |
+| A message in a gateway, in µs: saturated; with the deployment's peers | 22.2, 22.4, 22.8; 61, 69, 66 | |
+| Takeover p99.9 in ms | 6.4, 6.1, 5.8 | |
+| The mix's p99 in ms; the generator's lag | 16.6, 9.7, 5.4; 3.4, 2.5, 1.4 | 13.6, 14.1, 6.8; 4.0, 3.7, 1.7 |
+| With moderation | 4.6, 4.6, 4.3; 0.8, 0.8, 0.6 | |
+
+The mix took about 7% more than in the first series, and so did Kamailio with busy connections, so the machine probably explains it. Batching has a price: the delay's p99 is 1 to 1.7 ms above that of 0.4.0.
+
 ## How far the ratio can be trusted
 
 - **Kamailio's idle figure is noisy:** 1.70 to 2.40 here, and 1.28 to 1.91 in 1443, whose ratio was 0.85. One run under 0.5 is therefore no pass. [Its method](1440-charging-softirq-time.md) has only 1.4 s of work in a run.
