@@ -14,3 +14,5 @@ One late acknowledgement shrinks the [window](1043-congestion-window.md) to 8 fr
 | **The same, only while a message has timed out** | Chosen. All 18 bursts take exactly as long as before |
 
 Only the last two were built. The new messages' acknowledgements let the window grow again. In `congestion_window_test.cc`, 19 of 40 messages took 1 to 2.9 s, and now none takes 1 s.
+
+**A regression.** A new message took the reserve ahead of older unsent ones, so a backlog reached a slow core out of order. A slow test found that, and the oldest unsent message now gets it.
