@@ -64,6 +64,9 @@ VIOLATION_PREFIXES_BY_SCENARIO = {
     "regions/partner-links-2x": ("P2: ", "I8: ", "expect.cells."),
     "regions/partner-cpu-3x": "P2: ",
     "routes/carrier-outage": ("P2: a message was delayed", "I8: ", "P6: "),
+    "congestion/proxy-links-without-offload": (
+        "expect.window.min_delivered", "expect.window.max_undelivered",
+    ),
     "congestion/gateway-links": ("expect.window.min_delivered", "expect.window.max_undelivered"),
     "gateways/lossy-gateway": "I8: a message was delivered twice",
     "congestion/small/gateway-burst": ("P2: a message", "expect."),
