@@ -120,9 +120,10 @@ def test_phones_adapt_to_a_nat_that_expires_before_their_keepalive(start_cluster
     overrides = make_overrides("127.0.0.1")
     cluster = start_cluster(core_transport="tcp", keepalive_interval_s=3.9, overrides=overrides)
     with BothClients(cluster, "127.0.0.1", "127.0.0.1") as clients:
-        # Two phones validate three routes at the start and after each of two expiries.
-        wait_until(lambda: count_validations() >= 18, "each phone has had two expiries")
-        time.sleep(8)  # Without adaptation, each phone has two more.
+        # Two phones validate three routes at the start, and up to three after each expiry. They
+        # adapt at the second, and try a longer interval 16 rounds later.
+        wait_until(lambda: count_validations() >= 12, "each phone has had an expiry")
+        time.sleep(16)  # Without adaptation, each phone has four more.
         assert count_validations() <= 24
         clients.check_downlink()
 
