@@ -28,3 +28,19 @@ That run lost 81,083 of 18.5 million messages, mostly uplink between 190 and 230
 The generators themselves lost or delayed the notices of 53,713 delivered requests, so the checker cannot attribute those losses. That machine was replaced for the run above.
 
 The budget then did not allow [the third run of load steps](1600-load-until-something-gives.md#the-third-run), or a valid one of [three regions](1601-three-full-regions.md).
+
+## The scenarios of routes, on one machine
+
+Single runs of builds from the two hours around that commit, each on three CPUs. None lost a message or caused a handshake.
+
+| `scenarios/routes` | Peak packet rate | Three routes at the end | Failed for |
+|---|---|---|---|
+| `limited-links` | 1.06 | 100.00% | |
+| `two-slow-links` | 1.04 | 99.99% | Nothing. An earlier run on two CPUs had one late second route |
+| With 1% loss | 1.05 | 99.94% | 10 late second routes, and one duplicate |
+| With symmetric NATs | 1.13 | 99.97% | 2 late second routes |
+| With other faults | 1.05 | **87.7%** | One zone lacks the capacity for all routes |
+| `two-proxies-together`; `-1500-ms` | 1.07; 1.07 | 100% | A p99.9 of 389 and 383 ms instead of 100, where both of a message's routes failed |
+| With 1% loss and symmetric NATs | 1.18 | **99.48%** | 144 of 25,000 second routes were late |
+
+The last run's missing routes are moves to the two proxies that returned. A move closes the old route first, and a third route is not retried within its round, so each lost datagram leaves a phone with two for a round or more.

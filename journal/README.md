@@ -606,20 +606,25 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [1603](1603-a-hundred-thousand-seeds.md) 100,000 new seeds
 - [1620](1620-directories-by-job.md) Directories by job, tests by feature
 - [1621](1621-shared-nat.md) One NAT, and two independent checks of P2
+- [1640](1640-promise-check.md) The promise check for one cell
 - [1641](1641-late-routes.md) Two routes that came a round late
 - [1642](1642-presumed-privacy.md) Presumed privacy no longer hides a dialog
 - [1643](1643-window-of-undeliverable-messages.md) Undeliverable messages filled the congestion window
+- [1660](1660-auditing-regions.md) Auditing the regions' promises
 - [1661](1661-a-partner-that-lacks-the-record.md) A partner that lacks the record
 - [1662](1662-a-lag-that-covers-every-write.md) A lag that covers every write
 - [1663](1663-leaving-a-cell.md) When a phone leaves a cell, and what it takes along
+- [1680](1680-checks-of-the-release.md) What the checks outside CI found
 - [1700](1700-the-node-of-an-unacknowledged-request.md) The node of an unacknowledged request
 - [1701](1701-what-a-call-costs.md) Pacing calls by what a call costs
 - [1702](1702-a-dead-third-route.md) A retransmission through a dead third route
+- [1703](1703-slow-and-overloaded-gateways.md) Slow and overloaded gateways, beside their goals
 - [1704](1704-the-cores-send-queue.md) The wait in the core's own sockets
 - [1705](1705-quota-and-bursts.md) Pacing calls under a CPU quota, and the burst again
 - [1706](1706-reno-behind-a-queue.md) Reno behind a gateway's own queue
 - [1720](1720-a-proxys-own-link.md) A proxy's own link
 - [1721](1721-late-refusals-and-outages.md) Late refusals, and the end of an outage
+- [1722](1722-overload-scenarios.md) The proxy's overload scenarios on this release
 - [1740](1740-profile-of-the-mix.md) The profile of the production mix
 - [1741](1741-small-gains.md) What did not make the mix cheaper
 - [1742](1742-against-0.4.0.md) Three alternating runs against 0.4.0

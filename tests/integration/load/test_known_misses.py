@@ -13,6 +13,7 @@ REASONS_BY_SCENARIO = {
     "routes/two-slow-links-other-faults": "one zone lacks the capacity for all routes",
     "routes/two-proxies-loss-symmetric-nat": "a lost datagram delays a route by a round",
     "routes/two-slow-links-loss": "lost datagrams delay a second route, or cause a duplicate",
+    "routes/two-slow-links-symmetric-nat": "a few second routes are late",
     "routes/deep-queues": "second and third routes wait for capacity",
     "routes/shared-links": "second routes wait for capacity, and a few messages are late or lost",
     "routes/small/deep-queues": "third routes return late",
@@ -56,6 +57,7 @@ VIOLATION_PREFIXES_BY_SCENARIO = {
         "P2: a phone got no", "expect.min_all_routes_percent",
     ),
     "routes/two-slow-links-loss": ("P2: a phone got no second", "I8: "),
+    "routes/two-slow-links-symmetric-nat": "P2: a phone got no second",
     "routes/deep-queues": ("P2: a phone got no", "expect.min_all_routes_percent"),
     "routes/shared-links": (
         "P2: a phone got no", "P2: a message was", "expect.min_all_routes_percent",
