@@ -9,7 +9,7 @@ It then wrote the three fixes below, so those have had less independent checking
 | Clients: restarts from old, damaged or shared state, tokens, listeners and revocation, under random faults | 8 of 8 valid runs pass, with 227,064 messages |
 | Their calls, with pushes, softphones, privacy and key rotation, on a TCP, TLS and UDP core | 5 of 6 valid runs pass. Those have 6,758 calls, and with the row above 809 faults |
 | Calls under scripted faults of the core | Passes, with 10,442 calls |
-| Network: 48 phones behind NAT, delay and 1% loss | Of 43 cases, 36 pass, 1 fails as expected, 2 fail, and 4 were not run |
+| Network: 48 phones behind NAT, delay and 1% loss | Of 43 cases, 40 pass, 1 fails as expected, and 2 fail. Four of the passes, and a repetition of four zone partitions, used 96eec057, which has both changes |
 | Power loss; revocations and clocks | 1 of 1; 12 of 12 |
 
 | Promise | Result | Evidence |
