@@ -14,7 +14,7 @@ The 19 cases ran with new seeds. Eighteen passed, with 32,475 calls and messages
 |---|---|---|
 | A phone's home is in its nearest region, with one cell's delay | Held | 18 cases. `no-fault`: p99 of 6 ms added on four CPUs; on two it failed, with 20.4 ms against 20 |
 | After a kill, pause or cut, a sender is served within 5 s, and an idle phone within an interval and 5 s | Held on one machine. **Broken** just after an overload, and for 2% of idle phones [at full size](1601-three-full-regions.md) | Senders took at most 2.4 s in four scenarios; 10,000 idle phones 32.2 s of 35. `client/guest` has the first miss |
-| The same if only the proxies, gateways or core nodes fail, and on TCP | Held. Not checked for a core that hangs | `proxies`, `gateways`, `core`, `tcp` |
+| The same if only the proxies, gateways or core nodes fail, and on TCP | Held, but **broken** for [one busy phone](1663-leaving-a-cell.md) in one of four runs of `core`. Not checked for a core that hangs | `proxies`, `gateways`, `core`, `tcp` |
 | No handshake or REGISTER for a copied record; a prompt handshake for any other | Held | 18 cases, `kill-with-churn` |
 | Established calls survive; guests can call and be called | Held. **Broken** for a listener's client whose old connection stays open | 18 cases, the three `calls-*` scenarios; `regions_calls` has the miss |
 | Other regions' phones lose nothing | Held with three times the links. **Broken** with less, and for up to 1 s after a cut ends | `partner-links-3x` passes; `partner-links-2x` and `partner-cpu-3x` fail as expected. `cut-from-all` lost 1 of 35,632 messages |
@@ -31,6 +31,8 @@ The 19 cases ran with new seeds. Eighteen passed, with 32,475 calls and messages
 
 Of the 19 scenarios in `scenarios/regions`, 13 passed at once on two CPUs, and two failed as expected. `no-fault` and `cut-from-all` failed as above. `kill-with-churn` and `drain-and-add` first met the full disk.
 The second run of `kill-with-churn` passed. That of `drain-and-add`, with 66 nodes on two CPUs, was invalid: five phones with empty budgets were redirected and did not renew before their 60 s flows expired. Why their budgets were empty is not traced. On four CPUs it passed.
+
+At b00de03c, `kill`, `pause` and `both-serve` passed again with other seeds. `core` failed: one phone had 12 requests delayed by up to 28 s.
 
 In the simulator at 63887e75, 0 of 2,000 seeds of `region` failed, 4 of 2,000 of `cells`, and 2 of 2,000 of all profiles. None lost data. The four exceed P8 by one packet, around the restart of an app that has no flow.
 

@@ -18,6 +18,9 @@ A phone needs the flag from two routes, because one proxy may be in a zone that 
 - The flag outlived the outage until the next round, and a message then moved its phone. An acknowledgement now clears it.
 - A new flow asked the partner before its record had been copied, was [told so](1661-a-partner-that-lacks-the-record.md), and was replaced by a flow that did the same. Only a silent flow believes that notice now.
 
+**The second of those fixes is wrong for a busy callee.** Its responses travel to other cells' core nodes and are acknowledged, so its flags were cleared whenever it was about to move. In one of four runs of `core`, such a phone stayed for the whole 30 s.
+Only the acknowledgement of a new request should clear them, or the next offer. That is not built, and is a known issue.
+
 When a shared core returns, the cells notice up to a second apart, so a cell takes no guests for its first 3 s with a core. A core that hangs but still acknowledges TCP data moves nobody: an overloaded one looks the same, and its load should not spread.
 
 ## One lost datagram at the return

@@ -152,6 +152,18 @@ TEST_F(GuestTest, CellWithoutACoreIsLeftUntilItHasOne) {
   EXPECT_EQ(cluster_.connection_count, 1);
 }
 
+// Expected to fail: responses for other cells' core nodes are acknowledged, which clears the flag.
+TEST_F(GuestTest, PhoneThatAnswersOtherCellsLeavesACellWithoutACore) {
+  for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = true;
+  cluster_.submit_message(500);
+  for (Duration elapsed{}; elapsed < timing::kMaxTakeoverDelay; elapsed += 100ms) {
+    for (const int index : cluster_.listed_indexes)
+      cluster_.send_unprompted(cluster_.proxies[index], {AckFrame{}});
+    cluster_.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.get_status().is_guest), "is_guest");
+}
+
 TEST_F(GuestTest, IdlePhoneLeavesACellWithoutACoreWithinAnInterval) {
   for (const int index : cluster_.listed_indexes) cluster_.proxies[index].offer.lacks_core = true;
   EXPECT_LT(cluster_.run_until([&] { return cluster_.get_status().is_guest; }),
