@@ -1,6 +1,6 @@
 # The promise check for one cell
 
-**Method.** A model that had not written the product listed the promises of the brief and the manual, and checked what real clients sent and received against them. No person has reviewed this.
+**Method.** A model that had not written the product listed the promises of the requirements and the manual, and checked what real clients sent and received against them. No person has reviewed this.
 It then wrote the three fixes below, so those have had less independent checking. Each audit also rejects mutated records. The final runs used **774c6e59**. Two small changes to the client followed: a proxy with ID 0, and the order in the window's reserve.
 
 | Audit | Final runs |
