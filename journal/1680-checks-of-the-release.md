@@ -10,6 +10,7 @@ Two fixes of the product followed 774c6e59: the null pointer and the order of re
 | Check | Commit | Result |
 |---|---|---|
 | `scripts/test-upgrade` | 774c6e59 | 92 passed, 1 expected failure. In eight rolling upgrades, 158,310 messages arrived once, within 1.3 s, with no handshake |
+| Its four upgrades to a cell under calls, and the stored data of 0.4.0 | b00de03c | Passed again |
 | `scripts/sanitize` | 774c6e59 | Under each of ASan and TSan, 17 unit test programs and 3 scenarios passed; 200 seeds under ASan; no report |
 | `scripts/fuzz`, 30 s each from earlier runs' corpora | 774c6e59 | 31 of 34 targets passed. After the fixes, the other three passed 60 s and their failing inputs |
 | Mutations | c4d8428c | 23 of 23 caught |
