@@ -53,3 +53,17 @@ A second model has read the first two.
 
 At a load of 95 on 16 cores, the recorders lagged by up to 5 s, and calls failed by the hundred. Those runs were repeated, not judged. They also showed duplicates. In the message audit, all 1,866 repeated requests were at UDP phones that answered late, where
 the agent must retransmit, and none was at the library. Some TCP phones got two CANCELs, probably the agent's and the core's. Two requests that executed twice in one client run were not traced, because its record was lost.
+
+## A third run of the message audit
+
+At 3996fb67, on a quiet machine, it was **invalid** again: the recorder stalled for 0.6 s, against a limit of 0.5. Of 251,999 messages, 10 reached a phone twice. The five that it listed were sent just before a store's directory was wiped or rolled back,
+when the delays were 0.8 s. An agent repeats a request to a UDP phone after 0.5 s, which would explain them, but that was not confirmed. Every other check passed.
+
+## Checks that became weaker
+
+A reviewer who wrote none of them read the latest changes of tests. These are not corrected:
+
+- The simulator allows a partner one notice of a missing record for each datagram from an address, even if it answered that datagram otherwise. So it would miss some amplification.
+- The regions' audit takes a guest's connection that opened over 1 s before its first datagram for a lost SYN.
+- Two expected failures accept more than their cause: any timeout on Windows with a small MTU, and any failure of the shared endpoint's test.
+- The mutations of pacing and of the epoch check each remove two mechanisms.
