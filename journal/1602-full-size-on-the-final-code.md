@@ -44,3 +44,11 @@ Single runs of builds from the two hours around that commit, each on three CPUs.
 | With 1% loss and symmetric NATs | 1.18 | **99.48%** | 144 of 25,000 second routes were late |
 
 The last run's missing routes are moves to the two proxies that returned. A move closes the old route first, and a third route is not retried within its round, so each lost datagram leaves a phone with two for a round or more.
+
+## Nine proxies on one idle machine
+
+`takeover/nine-proxies-faults` ran whole for the first time, at 81c1b44a with OpenSSL 3.5, once. The takeover's p99.9 was 9.3 ms at the crash, and **10.2 ms** at the zone's loss, against 9.1 without a fault. Nobody handshook again.
+
+**Its last fault loses messages.** Two proxies crash 40 s after the zone has returned, when many phones still lack their third route. About 1.5% had no route 38 s later, and 8,478 of 5.9 million messages were undelivered.
+P2 excuses all but 15 of those, because the phones had no open route. But 106,000 second routes and 464,000 third routes were late too, and 99.6% of the phones had three at the end.
+The cold start had saturated these proxies of one worker, so they probably admitted routes by that estimate. That was not traced.

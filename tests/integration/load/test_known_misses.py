@@ -43,6 +43,7 @@ REASONS_BY_SCENARIO = {
         f"congestion/small/{name}": "a node with less than the assumed capacity recovers late"
         for name in ("gateway-outage", "gateway-surge")
     },
+    "takeover/nine-proxies-faults": "two proxies crash before the third routes have returned",
     "takeover/kill": "repair can saturate the survivors for over 35 s",
     "takeover/successive-faults": "repair takes 12 s after a crash, and phones exceed P8",
     "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",
