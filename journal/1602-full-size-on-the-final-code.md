@@ -49,6 +49,6 @@ The last run's missing routes are moves to the two proxies that returned. A move
 
 `takeover/nine-proxies-faults` ran whole for the first time, at 81c1b44a with OpenSSL 3.5, once. The takeover's p99.9 was 9.3 ms at the crash, and **10.2 ms** at the zone's loss, against 9.1 without a fault. Nobody handshook again.
 
-**Its last fault loses messages.** Two proxies crash 40 s after the zone has returned, when many phones still lack their third route. About 1.5% had no route 38 s later, and 8,478 of 5.9 million messages were undelivered.
+**Its last fault loses messages.** Two proxies crash 40 s after the zone has returned, when many phones still lack their third route. Up to 9% had no route, 1.5% still had none 38 s later, and 8,478 of 5.9 million messages were undelivered.
 P2 excuses all but 15 of those, because the phones had no open route. But 106,000 second routes and 464,000 third routes were late too, and 99.6% of the phones had three at the end.
 The cold start had saturated these proxies of one worker, so they probably admitted routes by that estimate. That was not traced.
